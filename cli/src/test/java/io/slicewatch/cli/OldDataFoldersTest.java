@@ -5,7 +5,6 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -147,41 +146,55 @@ class OldDataFoldersTest {
    * Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key.
    */
   @Test
-  @KnownBug("V42")
   void raisingALimitOfTheFirstReleaseHidesNoViolation() throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of("limit.rules", LIMIT.formatted(5)), false, false);
-      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
-      audit(client, 3);
-      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+      Map<String, String> swipe = Map.of("event", "swipe", "badge", "b");
+      client.call("POST", "/v1/events?on_arrival=true", List.of(swipe, swipe, swipe));
 
-      assertThat(verdicts(client, "\"badge\":\"b\"")).hasSize(3);
+      assertThat(eventually(() -> verdicts(client, "more than 5"), found -> found.size() > 2))
+          .extracting(v -> v.path("verdict").asString() + " " + v.path("suspect").asBoolean(false))
+          .containsExactly("inconclusive true", "inconclusive true", "violation false");
     }
   }
 
-  /** Under 0.1.0 a second trigger began no new round, so the other outcome is still too many. */
+  /**
+   * Release 0.1.0 ignored a trigger after an outcome, so the other outcome may be that of a round
+   * which it overlooked. A round that begins after the upgrade is known.
+   */
   @Test
-  @KnownBug("N24")
-  void anInstanceOfTheFirstReleaseEndsUnderTheMeaningThatItBeganWith() throws IOException {
+  void anOutcomeOfARoundThatTheFirstReleaseMayHaveOverlookedIsNoViolation() throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-forms.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.call(
           "POST",
           "/v1/events?on_arrival=true",
           List.of(
+              Map.of("event", "b", "k", "settled_for-1"),
               Map.of("event", "a", "k", "settled_for-0", "v", ""),
               Map.of("event", "b", "k", "settled_for-0"),
-              Map.of("event", "b", "k", "settled_for-1")));
+              Map.of("event", "c", "k", "settled_for-0")));
       String rule = "\"rule\":\"settled_for\"";
 
-      assertThat(eventually(() -> verdicts(client, rule), found -> has(found, "settled_for-1")))
-          .matches(found -> has(found, "settled_for-0"));
+      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 1))
+          .extracting(v -> v.path("verdict").asString() + " " + v.path("binding").path("k"))
+          .containsExactlyInAnyOrder(
+              "inconclusive \"settled_for-1\"", "violation \"settled_for-0\"");
     }
   }
 
-  private static boolean has(List<? extends JsonNode> verdicts, String key) {
-    return verdicts.stream().anyMatch(v -> v.path("binding").path("k").asString().equals(key));
+  /** Release 0.1.0 saw h1 released, and any round that it overlooked had only a second. */
+  @Test
+  void anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen() throws IOException {
+    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      post(client, 0, Map.of("event", "capture", "hold", "h1"));
+
+      assertThat(eventually(() -> verdicts(client, "after release"), found -> !found.isEmpty()))
+          .extracting(v -> v.path("verdict").asString())
+          .containsExactly("violation");
+    }
   }
 
   @ParameterizedTest

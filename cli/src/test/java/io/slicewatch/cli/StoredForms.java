@@ -72,10 +72,12 @@ final class StoredForms {
           new Form("was_lifted", "no B after a until C", "aC", "lifted", "BaB", 1));
 
   private final ClusterClient client;
+  private final boolean isFirstRelease;
   private final List<Form> forms = new ArrayList<>(OF_THE_FIRST_RELEASE);
 
   StoredForms(ClusterClient client, boolean isFirstRelease) {
     this.client = client;
+    this.isFirstRelease = isFirstRelease;
     forms.addAll(isFirstRelease ? List.of() : OF_THE_SECOND_RELEASE);
   }
 
@@ -104,11 +106,13 @@ final class StoredForms {
     int failures = forms.stream().mapToInt(form -> KEYS * form.failures).sum();
     List<String> found = eventually(this::verdictsOfOwnKeys, all -> all.size() >= failures);
     for (Form form : forms) {
+      // The first release may have overlooked a trigger, whose round would still be open.
+      boolean isUnsure = isFirstRelease && form.name.startsWith("settled");
       assertThat(found)
           .filteredOn(verdict -> verdict.startsWith(form.name + " "))
           .as(form.name)
           .hasSize(KEYS * form.failures)
-          .allMatch(verdict -> verdict.endsWith(" violation"));
+          .allMatch(verdict -> verdict.endsWith(isUnsure ? " suspect" : " violation"));
     }
   }
 
@@ -118,7 +122,8 @@ final class StoredForms {
     for (JsonNode verdict : verdicts(client, "\"k\":")) {
       String rule = verdict.path("rule").asString();
       if (verdict.path("binding").path("k").asString().startsWith(rule + "-")) {
-        found.add(rule + " " + verdict.path("verdict").asString());
+        boolean isSuspect = verdict.path("suspect").asBoolean(false);
+        found.add(rule + " " + (isSuspect ? "suspect" : verdict.path("verdict").asString()));
       }
     }
     return found;

@@ -105,6 +105,9 @@ public interface Engine extends Instances, AutoCloseable {
   /** Starts to fill this engine, which must be empty, from one or more snapshots. */
   Restore restore();
 
+  /** The last cut at which release 0.1.0 left any of this state, or {@link #BEGINNING}. */
+  long firstReleaseCutNs();
+
   /**
    * Returns a hash of one rule's bindings, states, variables and deadlines, at no cost by rows.
    * Engines with the same range and cut have the same digest, however they got there.

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * chunk  = version, kind, its number in the snapshot, body, CRC32C of all that in 8 bytes
- * HEAD   = seed, range, each rule's cut
+ * HEAD   = seed, range, each rule's cut, [the last cut of release 0.1.0]
  * GAPS   = a piece of: the length of what the gap hooks saved, that, and what races saved
  * DOUBTS = a piece of what the gap hooks keep by binding
  * ROWS   = { rule's index, rule's key, level, widths, { a row as in RowCodec, its keys }, 0 }

@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -54,7 +55,7 @@ final class RowCodec {
 
   /** Call before writing the rows of a rule. */
   void writeWidths(ByteWriter out, RuleVersion rule) {
-    setWidths(rule.rule());
+    setWidths(rule, rule.stateCount());
     out.writeByte(stateBits);
     out.writeByte(triggerBits);
   }
@@ -67,13 +68,17 @@ final class RowCodec {
       triggerBits = in.readByte();
     } else {
       // The release that had no races ran the outline of a one-line form.
-      setWidths(version == Chunks.WITHOUT_RACES && outline != null ? outline : rule.rule());
+      setWidths(
+          rule,
+          version == Chunks.WITHOUT_RACES && outline != null
+              ? outline.states().size()
+              : FirstRelease.ownStateCount(rule));
     }
   }
 
-  private void setWidths(Rule rule) {
-    stateBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.states().size() - 1);
-    triggerBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.triggers().size() - 1);
+  private void setWidths(RuleVersion rule, int states) {
+    stateBits = Integer.SIZE - Integer.numberOfLeadingZeros(states - 1);
+    triggerBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.rule().triggers().size() - 1);
   }
 
   void write(ByteWriter out, RuleVersion rule, Row row, Frame frame) {
@@ -145,6 +150,9 @@ final class RowCodec {
       } else {
         frame.setNumber(i, in.readSigned());
       }
+    }
+    if (version <= Chunks.WITHOUT_WIDTHS) {
+      row.state = FirstRelease.counterState(rule, row.state, frame, row.openedNs);
     }
     return true;
   }

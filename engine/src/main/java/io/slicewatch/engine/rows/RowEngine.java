@@ -3,6 +3,7 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Caveats;
 import io.slicewatch.engine.ColdStore;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -60,6 +61,7 @@ public final class RowEngine implements Engine {
   private Program program;
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
+  private long firstReleaseCutNs = BEGINNING;
   private boolean open = true;
 
   /** Use {@link Engine#create}. Tests lower {@code familySize} to reach groups with few rows. */
@@ -71,7 +73,7 @@ public final class RowEngine implements Engine {
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
     this.verdicts = new VerdictQueue(sink);
-    this.races = new Races(this, verdicts);
+    this.races = new Races(this, new Caveats(this, verdicts));
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
     Stepper stepper =
@@ -317,11 +319,14 @@ public final class RowEngine implements Engine {
     for (int rule = 0; rule < cutsNs.length; rule++) {
       head.writeSigned(cutsNs[rule] - (rule == 0 ? 0 : cutsNs[rule - 1]));
     }
+    if (firstReleaseCutNs != BEGINNING) {
+      head.writeSigned(firstReleaseCutNs);
+    }
     return new SnapshotWriter(this, store, started, part, head.toArray());
   }
 
   /** Reads what {@link #snapshot} put in the head. */
-  void readHead(ByteReader in, boolean isFirst) {
+  void readHead(ByteReader in, boolean isFirst, int version) {
     int rules = in.readCount();
     growCuts(rules);
     long cutNs = 0;
@@ -331,7 +336,18 @@ public final class RowEngine implements Engine {
         throw new IllegalArgumentException("snapshots with different cuts cannot be merged");
       }
       cutsNs[rule] = cutNs;
+      if (version == Chunks.WITHOUT_RACES) {
+        firstReleaseCutNs = Math.max(firstReleaseCutNs, cutNs);
+      }
     }
+    if (in.hasMore()) {
+      firstReleaseCutNs = Math.max(firstReleaseCutNs, in.readSigned());
+    }
+  }
+
+  @Override
+  public long firstReleaseCutNs() {
+    return firstReleaseCutNs;
   }
 
   @Override

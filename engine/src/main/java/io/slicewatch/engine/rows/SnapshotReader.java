@@ -117,7 +117,7 @@ final class SnapshotReader implements Restore {
     PositionRange range = new PositionRange(in.readLong(), in.readLong());
     overlapping = ranges.stream().anyMatch(range::overlaps);
     ranges.add(range);
-    engine.readHead(in, ranges.size() == 1);
+    engine.readHead(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
     isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.Caveats;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
@@ -54,7 +55,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   public Scout(Engine engine, VerdictSink sink, long patienceNs, LongPredicate room) {
     this.engine = engine;
     this.program = engine.program();
-    this.sink = sink;
+    this.sink = new Caveats(engine, sink);
     this.patienceNs = patienceNs;
     this.room = room;
   }

@@ -43,7 +43,7 @@ public record Rule(
 
   /** Whether this is a form "at most N" with N over 1. One more event never spares it a failure. */
   public boolean isCountingForm() {
-    return outline != null && states.getLast().name().equals("counting");
+    return outline != null && outline.states.getLast().name().equals("counting");
   }
 
   /** The one-line form that has these states, and this rule for its outline. */

@@ -44,8 +44,14 @@ final class Linker {
   /** By event, the fields that are in every declaration that it has had. */
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
+  private boolean isPastFirstRelease;
+
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
+    if (change.adjusts() && !isPastFirstRelease) {
+      isPastFirstRelease = true;
+      versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
+    }
     for (EventDeclaration event : change.rules().declarations().values()) {
       List<EventSchema.Field> fields = event.schema().fields();
       declared.put(event.name(), event);
@@ -93,7 +99,7 @@ final class Linker {
           .forEach(old -> old.successors.put(change.fromNs(), rule));
       return add(rule, change);
     } else if (kind == RuleChange.Kind.ADJUSTED) {
-      version.texts.put(change.fromNs(), rule);
+      version.addText(change.fromNs(), rule);
     }
     version.latest = rule;
     return version;
@@ -114,7 +120,7 @@ final class Linker {
       }
     }
     VersionHistory version =
-        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change.fromNs(), accepted);
+        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, accepted);
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
     current.put(rule.name(), version);

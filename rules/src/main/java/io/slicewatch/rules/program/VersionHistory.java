@@ -37,6 +37,9 @@ final class VersionHistory {
   final long fromNs;
   final Set<String> pastGapTypes;
 
+  /** Whether release 0.1.0 began it. Its texts then have the states of {@link FirstRelease}. */
+  final boolean isOfFirstRelease;
+
   /** The first text and those that adjusted it, by the time from which each is in force. */
   final TreeMap<Long, Rule> texts = new TreeMap<>();
 
@@ -52,15 +55,23 @@ final class VersionHistory {
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
 
+  /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
+  long firstReleaseUntilNs = Long.MAX_VALUE;
+
   private final List<Connection> openByTrigger = new ArrayList<>();
 
-  VersionHistory(int index, long key, Rule rule, long fromNs, Set<String> pastGapTypes) {
+  VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes) {
     this.index = index;
     this.key = key;
-    this.fromNs = fromNs;
+    this.fromNs = change.fromNs();
+    this.isOfFirstRelease = !change.adjusts();
     this.pastGapTypes = Set.copyOf(pastGapTypes);
     this.latest = rule;
-    texts.put(fromNs, rule);
+    addText(fromNs, rule);
+  }
+
+  void addText(long timeNs, Rule text) {
+    texts.put(timeNs, isOfFirstRelease ? FirstRelease.withStates(text) : text);
   }
 
   /** The triggers, which are the same in every text. */

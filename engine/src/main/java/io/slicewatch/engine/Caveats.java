@@ -1,0 +1,64 @@
+package io.slicewatch.engine;
+
+import io.slicewatch.rules.program.FirstRelease;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns violations into suspects where the instance that failed cannot tell whether the rule in
+ * force is broken. That follows from the evidence, so it is the same whoever found them.
+ */
+public final class Caveats implements VerdictSink {
+  private static final String UNCOUNTED =
+      "upgrade: release 0.1.0 stopped counting at the old limit, so the true count may be over"
+          + " the new one";
+  private static final String UNSEEN_ROUND =
+      "upgrade: release 0.1.0 ignored a trigger after the first outcome, so this event may be the"
+          + " outcome of a new round";
+
+  private final Engine engine;
+  private final VerdictSink sink;
+
+  public Caveats(Engine engine, VerdictSink sink) {
+    this.engine = engine;
+    this.sink = sink;
+  }
+
+  @Override
+  public void accept(Verdict verdict) {
+    String reason = verdict.isViolation() && !verdict.evidence().isEmpty() ? doubt(verdict) : null;
+    sink.accept(reason == null ? verdict : Verdicts.suspect(verdict, reason, List.of()));
+  }
+
+  @Override
+  public boolean isOverflowing() {
+    return sink.isOverflowing();
+  }
+
+  private @Nullable String doubt(Verdict violation) {
+    if (violation.evidence().getLast().to().equals(FirstRelease.PERHAPS_OVER)
+        && isOf(violation, rule -> rule.rule().isCountingForm())) {
+      return UNCOUNTED;
+    }
+    return mayEndUnseenRound(violation) ? UNSEEN_ROUND : null;
+  }
+
+  /** A round that is older than its deadline has failed unreported, so the violation is true. */
+  private boolean mayEndUnseenRound(Verdict violation) {
+    List<Evidence> steps = violation.evidence();
+    long cutNs = engine.firstReleaseCutNs();
+    return cutNs != Engine.BEGINNING
+        && steps.size() > 1
+        && steps.get(steps.size() - 2).timeNs() <= cutNs
+        && steps.getLast() instanceof Evidence.Event
+        && isOf(violation, rule -> FirstRelease.mayHaveUnseenRound(rule, violation.timeNs() - cutNs));
+  }
+
+  /** Whether a verdict may be of such a version. A text that was applied again has several. */
+  private boolean isOf(Verdict verdict, Predicate<RuleVersion> test) {
+    return engine.program().rulesNamed(verdict.rule().name()).stream()
+        .anyMatch(rule -> rule.key() == verdict.rule().version() && test.test(rule));
+  }
+}
