@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
@@ -17,6 +18,8 @@ public final class Caveats implements VerdictSink {
   private static final String UNSEEN_ROUND =
       "upgrade: release 0.1.0 ignored a trigger after the first outcome, so this event may be the"
           + " outcome of a new round";
+  private static final String LINGERED =
+      "edit: this breaks the old text, and the new one has not seen the key's earlier events";
 
   private final Engine engine;
   private final VerdictSink sink;
@@ -41,8 +44,26 @@ public final class Caveats implements VerdictSink {
     if (violation.evidence().getLast().to().equals(FirstRelease.PERHAPS_OVER)
         && isOf(violation, rule -> rule.rule().isCountingForm())) {
       return UNCOUNTED;
+    } else if (violation.rule().oldText() && isOf(violation, rule -> lingered(rule, violation))) {
+      return LINGERED;
     }
     return mayEndUnseenRound(violation) ? UNSEEN_ROUND : null;
+  }
+
+  private static boolean lingered(RuleVersion rule, Verdict violation) {
+    List<Evidence> steps = violation.evidence();
+    if (violation.timeNs() >= rule.untilNs()) {
+      return false;
+    }
+    for (int i = 0; i < steps.size(); i++) {
+      Evidence step = steps.get(i);
+      long timeNs = i == steps.size() - 1 ? violation.timeNs() : step.timeNs();
+      String event = step instanceof Evidence.Event on ? on.event() : Handover.TIMER;
+      if (rule.lingers(timeNs, step.from(), event)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A round that is older than its deadline has failed unreported, so the violation is true. */

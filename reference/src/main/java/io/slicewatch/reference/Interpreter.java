@@ -1,6 +1,7 @@
 package io.slicewatch.reference;
 
 import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.Handover.Fate;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -27,7 +28,18 @@ import org.jspecify.annotations.Nullable;
 public final class Interpreter {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  private record Instance(int state, List<Object> variables, long deadlineNs, boolean overflowed) {}
+  /** The last two tell whether it lingered at its last arrow, and at its last set since. */
+  private record Instance(
+      int state,
+      List<Object> variables,
+      long deadlineNs,
+      boolean overflowed,
+      boolean enteredLingering,
+      boolean setLingering) {
+    Instance(int state, List<Object> variables, long deadlineNs, boolean overflowed) {
+      this(state, variables, deadlineNs, overflowed, false, false);
+    }
+  }
 
   /** What a step leaves, which is nothing after {@code done}, and whether a copy is kept. */
   private record Step(@Nullable Instance result, boolean keepsCopy) {}
@@ -36,6 +48,7 @@ public final class Interpreter {
   private final Set<Set<String>> levels;
   private final Map<Map<String, String>, Instance> instances = new LinkedHashMap<>();
   private final List<Finding> findings = new ArrayList<>();
+  private final List<Finding> suspects = new ArrayList<>();
   private final List<Transition> linesTaken = new ArrayList<>();
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
   private final TreeMap<Long, Handover> handovers = new TreeMap<>();
@@ -113,6 +126,11 @@ public final class Interpreter {
       }
     }
     return found;
+  }
+
+  /** The bindings that have an instance. */
+  public Set<Map<String, String>> bindings() {
+    return Collections.unmodifiableSet(instances.keySet());
   }
 
   /** The deadline of each instance that has one. */
@@ -201,19 +219,31 @@ public final class Interpreter {
 
   /**
    * From a time on, another text has the rule's name. No fresh instance is made, and those that are
-   * {@linkplain Handover handed over} are forgotten.
+   * {@linkplain Handover handed over} are forgotten. This shares the product's
+   * decision, which {@code EditsKeepTheirPromiseTest} checks without it.
+   *
+   * @param hasPast whether that text has missed events
    */
-  public void replaceFrom(long timeNs, Rule next) {
-    handovers.put(timeNs, new Handover(rule, next));
+  public void replaceFrom(long timeNs, Rule next, boolean hasPast) {
+    Handover.add(handovers, timeNs, textAt(timeNs), next, hasPast);
+  }
+
+  /** Those of the findings that are failures of a lingering instance, and so only suspects. */
+  public List<Finding> suspects() {
+    return Collections.unmodifiableList(suspects);
   }
 
   public List<Finding> findings() {
     return Collections.unmodifiableList(findings);
   }
 
-  private State stateAt(long timeNs, Instance instance) {
+  private Rule textAt(long timeNs) {
     Map.Entry<Long, Rule> adjusted = adjustments.floorEntry(timeNs);
-    return (adjusted == null ? rule : adjusted.getValue()).states().get(instance.state);
+    return adjusted == null ? rule : adjusted.getValue();
+  }
+
+  private State stateAt(long timeNs, Instance instance) {
+    return textAt(timeNs).states().get(instance.state);
   }
 
   private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
@@ -279,7 +309,8 @@ public final class Interpreter {
         Expr guard = line.guard();
         if (guard == null || before.holds(guard)) {
           linesTaken.add(line);
-          return take(asTaken(line, trigger, old.state, timeNs), binding, old, before);
+          boolean lingers = lingers(old, trigger, timeNs);
+          return take(asTaken(line, trigger, old.state, timeNs), binding, old, before, lingers);
         }
       }
       return new Step(old, false);
@@ -292,17 +323,26 @@ public final class Interpreter {
   /** What is left of a line once the rule has been replaced. */
   private Transition asTaken(Transition line, @Nullable Trigger trigger, int state, long timeNs) {
     Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
-    if (handover == null
-        || !(trigger == null
-            ? handover.getValue().forgets(state, line)
-            : handover.getValue().forgets(state, line, trigger))) {
+    Fate fate = handover == null ? Fate.AS_WRITTEN : handover.getValue().fate(state, line, trigger);
+    if (fate == Fate.AS_WRITTEN) {
       return line;
     }
-    List<Expr> failure = Handover.leavesEventToNewText(state, line) ? null : line.failure();
+    List<Expr> failure = fate == Fate.ENDS_SILENTLY ? null : line.failure();
     return new Transition(line.triggers(), null, List.of(), failure, Transition.DONE, line.place());
   }
 
-  private Step take(Transition line, Map<String, String> binding, Instance old, Evaluator before) {
+  private boolean lingers(Instance instance, @Nullable Trigger trigger, long timeNs) {
+    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
+    String event = trigger == null ? Handover.TIMER : trigger.event();
+    return handover != null && handover.getValue().lingers(stateAt(timeNs, instance).name(), event);
+  }
+
+  private Step take(
+      Transition line,
+      Map<String, String> binding,
+      Instance old,
+      Evaluator before,
+      boolean lingers) {
     List<Object> variables = new ArrayList<>(old.variables);
     for (Transition.Assignment assignment : line.assignments()) {
       Expr.VariableRef variable = assignment.variable();
@@ -312,18 +352,24 @@ public final class Interpreter {
         switch (line.target()) {
           case Transition.DONE -> new Step(null, false);
           case Transition.STAY ->
-              new Step(
-                  new Instance(old.state, variables, old.deadlineNs, false),
-                  !line.assignments().isEmpty());
+              line.assignments().isEmpty()
+                  ? new Step(old, false)
+                  : new Step(
+                      new Instance(
+                          old.state, variables, old.deadlineNs, false, old.enteredLingering, lingers),
+                      true);
           default -> {
             long deadlineNs = deadlineNs(line, variables, before.timeNs());
-            yield new Step(new Instance(line.target(), variables, deadlineNs, false), true);
+            yield new Step(new Instance(line.target(), variables, deadlineNs, false, lingers, false), true);
           }
         };
     List<Expr> failure = line.failure();
     if (failure != null) {
       String message = failure.stream().map(before::text).collect(Collectors.joining());
       findings.add(new Finding(true, rule.name(), binding, before.timeNs(), message));
+      if (lingers || old.enteredLingering || old.setLingering) {
+        suspects.add(findings.getLast());
+      }
     }
     return step;
   }

@@ -59,7 +59,7 @@ class EditsUnderGapsTest {
     List<Finding> truth() {
       Interpreter interpreter = new Interpreter(given.rules.rules().getFirst());
       interpreter.adjustFrom(adjustedNs, adjusted.rules().getFirst());
-      interpreter.replaceFrom(replacedNs, program.rule(1).written());
+      interpreter.replaceFrom(replacedNs, program.rule(1).written(), false);
       given.trace.forEach(interpreter::apply);
       interpreter.advance(given.endNs);
       return interpreter.findings().stream().sorted().toList();

@@ -377,15 +377,20 @@ class GapsPropertyTest {
 
     Interpreter old = new Interpreter(given.rules.rules().getFirst());
     if (program.rules().size() > 1) {
-      old.replaceFrom(changeNs, edited.rules().getFirst());
+      old.replaceFrom(changeNs, edited.rules().getFirst(), true);
     } else {
       old.adjustFrom(changeNs, edited.rules().getFirst());
     }
     given.trace.forEach(old::apply);
     old.advance(given.endNs);
+    List<Finding> expected = new ArrayList<>(old.findings());
+    for (Finding suspect : old.suspects()) {
+      expected.remove(suspect);
+      expected.add(new Finding(false, suspect.rule(), suspect.binding(), suspect.timeNs(), ""));
+    }
     assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
         .as(given.text)
-        .isEqualTo(old.findings().stream().sorted().toList());
+        .isEqualTo(expected.stream().sorted().toList());
     List<Verdict> newer = verdicts.stream().filter(v -> v.rule().version() != oldVersion).toList();
     assertThat(unfounded(edited, newer, interpret(edited, given.trace, given.endNs)))
         .as(edited.rules().getFirst().text())

@@ -8,12 +8,13 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an edit of a rule does to the instances that are live. Times are in seconds. */
@@ -231,7 +232,6 @@ class RuleEditsTest {
   }
 
   @Test
-  @KnownBug("V37")
   void aTotalThatIsNeverResetGetsItsNewLimit() {
     String total =
         """
@@ -245,6 +245,109 @@ class RuleEditsTest {
     rig.advance(30 * SECOND);
 
     assertThat(rig.summaries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a at most 3 times in any 10s, a at most 4 times in any 10s",
+    "a at most 4 times in any 10s, a at most 2 times in any 20s",
+    "a at most once in any 10s, a at most 4 times in any 10s",
+    "a at most once, a at most 4 times"
+  })
+  void aBurstThatStraddlesAnEditIsASuspectOnce(String before, String after) {
+    Rig rig = start("expect " + before);
+    for (int second = 1; second <= 5; second++) {
+      if (second == 4) {
+        edit(rig, 4, "expect " + after, Set.of("a"));
+      }
+      emit(rig, second, "a", 0);
+    }
+    rig.advance(6 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(verdict -> verdict.timeNs() >= 4 * SECOND && !verdict.binding().isEmpty())
+        .singleElement()
+        .matches(verdict -> verdict.suspect() && verdict.reason().startsWith("edit:"));
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aKeyThatKeepsTheOldLimitLeavesItAfterOneWindow() {
+    Rig rig = start("expect a at most 5 times in any 5s");
+    for (int second = 2; second < 20; second += 2) {
+      if (second == 4) {
+        edit(rig, 4, "expect a at most 100 times in any 5s", Set.of("a"));
+      }
+      emit(rig, second, "a", 0);
+    }
+    IntStream.range(0, 10).forEach(_ -> emit(rig, 20, "a", 0));
+    rig.advance(21 * SECOND);
+
+    assertThat(rig.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-> open  after 1h -> done"})
+  void aTotalThatHasAPastIsASuspectOnceAndThenHasItsNewLimit(String renewal) {
+    String total =
+        """
+        var sum: int = 0
+        state start { on a set sum = n -> open }
+        state open  { on a if sum + n > %d fail "over"  on b %s  on a set sum = sum + n %s }
+        """;
+    Rig rig = start(total.formatted(10, "fail \"b\"", renewal));
+    emit(rig, 1, "a", 8);
+    edit(rig, 2, total.formatted(12, "-> done", renewal), Set.of("a"));
+    emit(rig, 3, "a", 1);
+    emit(rig, 4, "a", 4);
+    emit(rig, 5, "a", 4);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(verdict -> !verdict.binding().isEmpty())
+        .singleElement()
+        .matches(verdict -> verdict.suspect() && verdict.timeNs() == 4 * SECOND);
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aTotalWhoseLinesTheEditLeavesAloneGoesOnGivingViolations() {
+    String total =
+        """
+        var sum: int = 0
+        state start { on a if sum + n > 10 fail "over"  on a set sum = sum + n %s }
+        """;
+    Rig rig = start(total.formatted(""));
+    emit(rig, 1, "a", 8);
+    edit(rig, 2, total.formatted("on c fail \"c\""), Set.of("a"));
+    emit(rig, 3, "a", 4);
+    emit(rig, 4, "a", 4);
+    rig.flush();
+
+    assertThat(rig.verdicts).filteredOn(Verdict::isViolation).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "expect a every %s until c",
+        "expect a followed by b or c within %s, never both for 1h",
+        "expect c only after a within %s",
+        "state start { on a -> held } state free { on a -> held }"
+            + " state held { on b -> free  after %s fail \"too long\" -> done }"
+      })
+  void aRoundThatOwesNothingToThePastGoesToTheNewTextWithNoSuspect(String body) {
+    Rig rig = start(body.formatted("4s"));
+    emit(rig, 1, "a", 0);
+    emit(rig, 1, "b", 0);
+    edit(rig, 2, body.formatted("9s"), Set.of("a", "b", "c"));
+    emit(rig, 3, "a", 0);
+    emit(rig, 10, "c", 0);
+    rig.advance(11 * SECOND);
+
+    assertThat(rig.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
   }
 
   @Test

@@ -94,10 +94,11 @@ final class Linker {
     if (kind == RuleChange.Kind.CHANGED) {
       version.drainFromNs = change.fromNs();
       draining.add(version);
+      VersionHistory successor = add(rule, change);
       draining.stream()
           .filter(old -> old.latest.name().equals(rule.name()))
-          .forEach(old -> old.successors.put(change.fromNs(), rule));
-      return add(rule, change);
+          .forEach(old -> old.successors.put(change.fromNs(), successor));
+      return successor;
     } else if (kind == RuleChange.Kind.ADJUSTED) {
       version.addText(change.fromNs(), rule);
     }

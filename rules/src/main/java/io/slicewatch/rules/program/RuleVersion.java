@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -40,6 +42,8 @@ public final class RuleVersion {
   private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
 
+  private final NavigableMap<Long, Handover> handovers = new TreeMap<>();
+
   /** The times of the edits that change lines. */
   private final TreeSet<Long> editsNs;
 
@@ -63,8 +67,16 @@ public final class RuleVersion {
     NavigableMap<Long, Rule> texts =
         history.texts.headMap(nextEditNs, nextEditNs == Long.MAX_VALUE);
     Rule joined = Splicer.join(texts);
-    NavigableMap<Long, Rule> successors = history.successors.headMap(nextEditNs, false);
-    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, successors);
+    Rule last = texts.lastEntry().getValue();
+    NavigableMap<Long, VersionHistory> successors = history.successors.headMap(nextEditNs, false);
+    successors.forEach((timeNs, next) ->
+        Handover.add(
+            handovers,
+            timeNs,
+            last,
+            next.texts.firstEntry().getValue(),
+            !next.pastGapTypes.isEmpty()));
+    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, last, handovers);
     this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());
     if (!rule.equals(joined)) {
       editsNs.addAll(successors.keySet());
@@ -94,6 +106,12 @@ public final class RuleVersion {
     return editNs == null || editNs == AppliedRules.PENDING
         ? this
         : beforeEdit.computeIfAbsent(editNs, _ -> new RuleVersion(history, editNs));
+  }
+
+  /** Does what {@link Handover#lingers} does, for a step at a time. */
+  public boolean lingers(long timeNs, String state, String event) {
+    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
+    return handover != null && handover.getValue().lingers(state, event);
   }
 
   /** The time of the first edit that {@link #asOf} has left out, if any. */

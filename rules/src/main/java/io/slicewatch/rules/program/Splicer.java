@@ -1,6 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.Handover.Fate;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
@@ -107,52 +108,57 @@ final class Splicer {
    * Makes a rule that has been replaced forget the instances that it {@linkplain Handover hands
    * over}.
    *
-   * @param successors the texts that took its place, by the time from which each makes instances
+   * @param last the last of the texts that were joined into the rule
+   * @param handovers by the time from which each holds
    */
-  static Rule replaced(Rule rule, NavigableMap<Long, Rule> successors) {
-    NavigableMap<Long, Handover> handovers = new TreeMap<>();
-    successors.forEach((fromNs, next) -> handovers.put(fromNs, new Handover(rule, next)));
+  static Rule replaced(Rule rule, Rule last, NavigableMap<Long, Handover> handovers) {
     List<State> states = new ArrayList<>();
     for (State state : rule.states()) {
-      List<Transition> on = withEnds(states.size(), state.on(), handovers);
-      List<Transition> after = withEnds(states.size(), state.after(), handovers);
+      State written = last.states().get(states.size());
+      List<Transition> on = withEnds(states.size(), state.on(), written.on(), handovers);
+      List<Transition> after = withEnds(states.size(), state.after(), written.after(), handovers);
       states.add(new State(state.name(), on, state.deadline(), after, state.place()));
     }
     return states.equals(rule.states()) ? rule : rule.withStates(states);
   }
 
   private static List<Transition> withEnds(
-      int state, List<Transition> written, NavigableMap<Long, Handover> handovers) {
+      int state,
+      List<Transition> joined,
+      List<Transition> written,
+      NavigableMap<Long, Handover> handovers) {
     List<Transition> lines = new ArrayList<>();
-    for (Transition line : written) {
-      NavigableMap<Long, Optional<List<Trigger>>> periods = new TreeMap<>();
-      handovers.forEach((fromNs, handover) -> {
-        Optional<List<Trigger>> ending = endingTriggers(state, line, handover);
-        if (periods.isEmpty() || !periods.lastEntry().getValue().equals(ending)) {
-          periods.put(fromNs, ending);
+    for (int i = 0; i < joined.size(); i++) {
+      Transition line = joined.get(i);
+      for (Fate fate : List.of(Fate.ENDS, Fate.ENDS_SILENTLY)) {
+        NavigableMap<Long, Optional<List<Trigger>>> periods = new TreeMap<>();
+        for (Map.Entry<Long, Handover> each : handovers.entrySet()) {
+          Optional<List<Trigger>> ending = triggers(state, written.get(i), each.getValue(), fate);
+          if (periods.isEmpty() || !periods.lastEntry().getValue().equals(ending)) {
+            periods.put(each.getKey(), ending);
+          }
         }
-      });
-      periods.forEach((fromNs, ending) ->
-          ending.ifPresent(triggers ->
-              lines.add(end(state, line, triggers, fromNs, periods.higherKey(fromNs)))));
+        periods.forEach((fromNs, ending) ->
+            ending.ifPresent(triggers ->
+                lines.add(end(line, fate, triggers, fromNs, periods.higherKey(fromNs)))));
+      }
       lines.add(line);
     }
     return List.copyOf(lines);
   }
 
-  /**
-   * Those on which a line ends its instance, which for a timer's are none, unless it never does.
-   */
-  private static Optional<List<Trigger>> endingTriggers(
-      int state, Transition line, Handover handover) {
+  /** Those on which a line has a fate, which for a timer's are none, unless it never has. */
+  private static Optional<List<Trigger>> triggers(
+      int state, Transition line, Handover handover, Fate fate) {
     List<Trigger> triggers =
-        line.triggers().stream().filter(each -> handover.forgets(state, line, each)).toList();
-    boolean ends = line.triggers().isEmpty() ? handover.forgets(state, line) : !triggers.isEmpty();
-    return ends ? Optional.of(triggers) : Optional.empty();
+        line.triggers().stream().filter(each -> handover.fate(state, line, each) == fate).toList();
+    boolean has =
+        line.triggers().isEmpty() ? handover.fate(state, line, null) == fate : !triggers.isEmpty();
+    return has ? Optional.of(triggers) : Optional.empty();
   }
 
   private static Transition end(
-      int state, Transition line, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
+      Transition line, Fate fate, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
     Expr rest = line.guard();
     if (untilNs != null) {
       Expr isBefore = new Expr.Not(isFrom(untilNs));
@@ -162,7 +168,7 @@ final class Splicer {
         triggers,
         rest == null ? isFrom(fromNs) : and(isFrom(fromNs), rest),
         List.of(),
-        Handover.leavesEventToNewText(state, line) ? null : line.failure(),
+        fate == Fate.ENDS_SILENTLY ? null : line.failure(),
         Transition.DONE,
         line.place());
   }

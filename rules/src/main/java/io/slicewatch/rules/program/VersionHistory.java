@@ -43,8 +43,8 @@ final class VersionHistory {
   /** The first text and those that adjusted it, by the time from which each is in force. */
   final TreeMap<Long, Rule> texts = new TreeMap<>();
 
-  /** The texts that replaced this one, or one of them, by the time from which each is in force. */
-  final TreeMap<Long, Rule> successors = new TreeMap<>();
+  /** The versions that replaced this one, or one of them, by the time from which each runs. */
+  final TreeMap<Long, VersionHistory> successors = new TreeMap<>();
 
   final TreeMap<Long, RuleInfo> infoFromNs = new TreeMap<>();
   final List<Connection> connections = new ArrayList<>();

@@ -34,7 +34,7 @@ final class RuleHistory {
 
     long removedNs = Long.MAX_VALUE;
 
-    private final TreeMap<Long, Rule> successors = new TreeMap<>();
+    private final List<Successor> successors = new ArrayList<>();
 
     private Version(Rule rule, long fromNs, boolean knowsItsPast) {
       this.rule = rule;
@@ -53,10 +53,12 @@ final class RuleHistory {
     /** Tells an interpreter of this version what becomes of it. */
     Interpreter withEdits(Interpreter interpreter) {
       texts.forEach(interpreter::adjustFrom);
-      successors.forEach(interpreter::replaceFrom);
+      successors.forEach(next -> interpreter.replaceFrom(next.fromNs, next.rule, next.hasPast));
       return interpreter;
     }
   }
+
+  private record Successor(long fromNs, Rule rule, boolean hasPast) {}
 
   private final List<Version> versions = new ArrayList<>();
 
@@ -124,7 +126,10 @@ final class RuleHistory {
     for (Version version : versions) {
       version.replacedNs = Math.min(version.replacedNs, fromNs);
       if (rule != null) {
-        version.successors.put(fromNs, rule);
+        boolean hasPast =
+            !change.fresh()
+                && rule.triggers().stream().anyMatch(on -> change.typesBefore().contains(on.event()));
+        version.successors.add(new Successor(fromNs, rule, hasPast));
       }
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
     }
