@@ -12,7 +12,6 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +42,13 @@ class WithdrawalHolesTest {
   }
 
   @Test
-  @KnownBug("V11")
   void theRuleIsRenamedBeforeTheNewcomerConnects() {
     editBeforeTheNewcomerConnects(RULE.replace("shipped", "renamed"));
+  }
+
+  @Test
+  void theRuleIsRemovedBeforeTheNewcomerConnects() {
+    editBeforeTheNewcomerConnects("rule other per id { expect order at most once }");
   }
 
   private void editBeforeTheNewcomerConnects(String edited) {

@@ -130,6 +130,13 @@ public final class Doubts implements GapHooks {
   public void lost(Route route, EventBlock block, int event) {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
+    if (dropped.timeNs() >= rule.untilNs()) {
+      Stretch late = Drops.of(dropped);
+      if (isNewsToStopped(rule, Drops.span(dropped, late))) {
+        tellOfLate(dropped, late);
+      }
+      return;
+    }
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
@@ -161,6 +168,16 @@ public final class Doubts implements GapHooks {
     }
   }
 
+  /** A version that has stopped has forgotten which gaps it allowed for, but a newer may know. */
+  private boolean isNewsToStopped(RuleVersion rule, Stretch span) {
+    RuleVersion newest = engine.program().rulesNamed(rule.name()).getLast();
+    return span.gap().fromNs() < rule.untilNs()
+        && span.untilNs() >= rule.fromNs()
+        && !(newest.fromNs() <= span.gap().fromNs()
+            && newest.untilNs() > span.atNs()
+            && newest.rule().triggers().containsAll(rule.rule().triggers()));
+  }
+
   private void tellOfLate(Occasion.Event event, Stretch drop) {
     RuleVersion rule = event.route().rule();
     tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
@@ -177,7 +194,10 @@ public final class Doubts implements GapHooks {
   @Override
   public void notice(int index, GapNotice notice) {
     RuleVersion rule = engine.program().rule(index);
-    if (notice.atNs() < rule.fromNs() || notice.atNs() >= rule.untilNs()) {
+    if (notice.atNs() < rule.fromNs()) {
+      return;
+    } else if (notice.atNs() >= rule.untilNs()) {
+      tellStopped(rule, notice);
       return;
     }
     reach(rule, notice.atNs());
@@ -192,6 +212,22 @@ public final class Doubts implements GapHooks {
       case GapNotice.Narrowed keys when tracker != null && keys.atNs() < rule.drainFromNs() ->
           tracker.narrow(keys);
       case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
+    }
+  }
+
+  private void tellStopped(RuleVersion rule, GapNotice notice) {
+    Stretch news =
+        switch (notice) {
+          case Opened opened -> new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN);
+          case Stretch stretch -> stretch;
+          default -> null;
+        };
+    if (news != null && isNewsToStopped(rule, news)) {
+      Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
+      if (!Collections.disjoint(gap.types(), rule.eventNames())) {
+        Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
+        tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
+      }
     }
   }
 

@@ -105,12 +105,13 @@ public final class Router {
     }
     destinations.hashKeys(bytes, offset, flags != 0);
     int event = writer.count();
+    long earliestNs = (flags & EventBlock.LATE) == 0 ? timeNs : Route.earliestNs(originalNs);
     boolean wanted = false;
     for (Lead lead : destinations.leads) {
       // Nearly always, all the positions of the leading key are in one piece.
       int piece = lead.field() < 0 ? -1 : index.pieceAround(destinations.hashByField[lead.field()]);
       for (Destination destination : lead.destinations()) {
-        if (timeNs < destination.fromNs() || timeNs >= destination.untilNs()) {
+        if (timeNs < destination.fromNs() || earliestNs >= destination.untilNs()) {
           continue;
         }
         if (piece >= 0) {

@@ -176,8 +176,9 @@ final class EventLoop {
     }
   }
 
+  /** A late event may come after its rule has stopped, and no timer fires from then on. */
   private boolean fireBefore(RuleRun run, long timeNs) {
-    return run.firstDueNs() >= timeNs || timers.fire(run, timeNs - 1);
+    return run.firstDueNs() >= timeNs || timers.fire(run, Math.min(timeNs, run.untilNs) - 1);
   }
 
   /** Shows an event to the gap hooks, and applies it unless it was lost or late. */

@@ -155,7 +155,7 @@ final class MatchedBlock {
         }
         onEdge = top == 0 || top == topSpan;
       }
-      if (gate.isOpen(timeNs)
+      if ((gate.isOpen(timeNs) || isLateNews(gate.route, events.event(record), block))
           && (!onEdge || touches(gate.route, record, block))
           && (gate.plan != Gate.NO_PLAN || addPlan(type, gate, rules))) {
         matches.add(gate.plan, record, gate.rule);
@@ -166,6 +166,11 @@ final class MatchedBlock {
     if (joins) {
       events.join(type, record);
     }
+  }
+
+  private static boolean isLateNews(Route route, int event, EventBlock block) {
+    return (block.flags(event) & EventBlock.LATE) != 0
+        && route.takesLateNews(block.timeNs(event), block.originalTimeNs(event));
   }
 
   /** Works out all of an event's positions, for a range that ends inside its first key's. */

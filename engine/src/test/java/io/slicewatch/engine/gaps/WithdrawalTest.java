@@ -115,6 +115,27 @@ class WithdrawalTest extends Scenarios {
     assertThat(withdrawn("settled")).containsExactly("h 30");
   }
 
+  @Test
+  void lateNewsWithdrawsTheViolationsOfARuleThatHasBeenRemoved() {
+    removeAt(100);
+    trace.hold(0, "a", "late").hold(0, "a", "true").hold(40, "a", "gap").hold(90, "a", "cut short");
+    trace.capture(2, "late", 1).arrivingAt(500).capture(150, "true", 1).arrivingAt(500);
+    trace.notice(new Stretch(at(600), silent(45, "capture"), at(50)));
+
+    assertThat(withdrawn("settled")).containsExactly("late 30", "gap 70");
+    assertThat(verdicts("settled")).hasSize(3);
+  }
+
+  private void removeAt(int second) {
+    String events =
+        "event hold(account: key, hold: key, amount: int) event capture(hold: key, amount: int)";
+    String rule = " rule settled per hold { expect hold followed by capture within 30s }";
+    AppliedRules renamed =
+        new AppliedRules(
+            RuleSet.compile(events + rule.replace("settled", "other")), at(second), Set.of());
+    program = Program.of(List.of(AppliedRules.always(RuleSet.compile(events + rule)), renamed), 0);
+  }
+
   /** The dropped event's instance ended at 8, so the late one began another, with a 2. */
   @Test
   void aLateEventWithdrawsWhatItAvertsAfterADrop() {

@@ -3,6 +3,7 @@ package io.slicewatch.rules.program;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -136,6 +137,25 @@ public final class Route {
   /** Whether an engine applies an event at this time through this route. */
   public boolean appliesAt(long timeNs) {
     return timeNs >= fromNs && timeNs < untilNs;
+  }
+
+  /**
+   * Whether an event that was refused as late goes through this route though its version has
+   * stopped, since it may withdraw that version's violations.
+   *
+   * @param timeNs its place in the trace
+   * @param originalNs its own time
+   */
+  public boolean takesLateNews(long timeNs, long originalNs) {
+    return timeNs >= untilNs
+        && untilNs == rule.untilNs()
+        && earliestNs(originalNs) < untilNs
+        && kind != Kind.READER;
+  }
+
+  /** The earliest time among others that a late event may have, given both sides' bounds. */
+  public static long earliestNs(long originalNs) {
+    return Math.max(originalNs, 0) - 2L * Protocol.MAX_ERROR_NS;
   }
 
   /** Whether a router sends an event at this time: it applies, or its change is still pending. */
