@@ -28,6 +28,10 @@ A model that had written none of this then read every changed test. It found 35 
 no node had the time, a wait for a vouch only while no leader gave it, and a late gap only for the events that it overlaps. Two marks of fixed bugs went. The old seeds also run
 without the new fault, which had changed their draws.
 
+The sixth was that the reference interpreter shares `Handover` with the product, so tests of edits compared that decision with itself. `EditsKeepTheirPromiseTest` now runs each text alone over
+the whole trace, with no handover. A step of a live instance that breaks both must have a violation or a suspect by then, and a violation must break one. It fails on the code from before the second fix of
+[V37](V37-handing-keys-to-a-new-text.md). In the first draft of that fix it found a key that was forgotten at an event on which only the past makes the new text fail.
+
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
 **Left.**
@@ -35,6 +39,5 @@ without the new fault, which had changed their draws.
 - In seed 64000117 a failure under a `delayed` gap is neither a violation nor a suspect. It was not traced.
 - Seed 63000155 has a suspect where the oracle demands a violation, among holds that race with a close. It was not traced.
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
-- The sixth: the reference interpreter shares `Handover` with the product, so the property tests of edits compare that decision with itself. N60 was in that class.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
 - `RacesPropertyTest`'s single bound for rules that store times, and `faultcheck`'s failing of a lawful mass loss, were not looked at.

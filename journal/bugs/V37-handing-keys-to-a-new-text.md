@@ -1,6 +1,6 @@
 # V37: an edit blamed a child, left hosts unwatched, or never reached a busy key
 
-State: partly fixed
+State: fixed
 
 **Found by** models that tested rule changes on real nodes, and that followed up suspicions from reading.
 
@@ -20,5 +20,25 @@ A hidden state for forgotten children was considered. It changes the widths of r
 
 **Cost.** A host under `beat every ... from started`, and a busy child, stay under the old text, with its limit, until they end.
 
-**Left.** Nothing is carried over, so a total that is never reset keeps the old text. And a sliding window forgets the events before the edit: a burst
-that straddles the edit can break both texts and get only the rule's `past` verdict. Both need state to pass from one text to another.
+## Bursts, and totals that are never reset
+
+A sliding window forgot the events before the edit, so a burst that straddled it broke both texts and got no verdict. So did a total that renews its timer. A total with no
+way out kept its old limit for ever.
+
+**Fix.** An instance is forgotten only if the new text then behaves as if it had seen the key's past. `Lockstep` tells that from the pairs of states that the two texts can be in.
+Otherwise the instance *lingers*: it runs until it would fail, `Caveats` makes that a suspect, and it ends. If the new text is a sliding window, lingering stops after one window. A state with no way
+out now lingers too, if the edit changed its lines. With `--fresh` there is no past, so nothing lingers.
+
+| Not used | Why |
+|---|---|
+| Moving rows to the new text | The two versions have cuts of their own, and rows would change their widths |
+| Counting the later events inside the old window's slots | It is exact, but only for one form with an unchanged `if` |
+| Giving an old total the new limit | The old instance does not see the events that the edit added, such as a reset |
+| Violations in place of suspects | Raising a limit would raise false alerts |
+
+**Tests.** `RuleEditsTest`, from `aTotalThatIsNeverReset...` to `aRoundThatOwesNothing...`, and `EditsKeepTheirPromiseTest` ([S5](S5-loosened-oracles.md)).
+
+**Cost.** After a limit is raised by a change, each key that passes the old one may get one suspect. After that suspect its total starts from the edit, behind the `past` gap. A busy key that keeps
+the old limit of a total keeps the old version running. A failing line that only reads, such as an audit of the total, does not end a lingering instance, and may give more suspects.
+
+**Left.** A key that has no instance at the edit is covered only by the `past` gap.

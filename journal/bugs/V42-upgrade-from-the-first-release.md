@@ -1,6 +1,6 @@
 # V42: after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that followed the runbooks on real processes.
 
@@ -11,5 +11,9 @@ show the difference. The cost is that the second twin waits for the first, for u
 **The old command.** A page of verdicts had changed under the same media type. It is now version 2, and a request for version 1 gets an error that says to upgrade the
 command. `StoredVerdictsTest` covers it.
 
-**Left.** Raising the limit of an `at most` rule whose instances come from 0.1.0 can still hide violations, with no gap. No fix was built.
-`OldDataFoldersTest.raisingALimitOfTheFirstReleaseHidesNoViolation` is marked as expected to fail. See also [N24](N24-upgrade-changes-a-meaning.md).
+**The limit.** Release 0.1.0 stopped counting at the limit, so such a count is only a lower bound. A version that it began now has two more states (`FirstRelease`), and a restore of an older
+snapshot moves those instances there. Under a raised limit each of their events is a suspect, until the count that is known is over the limit. From then on it is a violation.
+`OldDataFoldersTest.raisingALimitOfTheFirstReleaseHidesNoViolation` covers it. Taking the count for infinite would have left only suspects for ever, and a gap would have doubted every key.
+
+Release baf7057 counted on and left no sign. So in its snapshots of such a version, every instance that has reached the first limit is moved, unless it began after a later change of rules.
+The cost is needless suspects for those keys, if the limit is raised. `inspect` and evidence show the states `over` and `perhaps_over`. See also [N24](N24-upgrade-changes-a-meaning.md).

@@ -56,6 +56,36 @@ class CheckerTest {
     assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_LOST_ALERT);
   }
 
+  /** The rule's past ends at 4,500 ms, and an event's bound there is 50 ms and a little drift. */
+  @Test
+  void aFailureWithinItsBoundOfTheEndOfThePastMayBeASuspect() {
+    Story story = withPassAt(4549);
+    story.doubt("edge", "badged", "r-edge", 4549, "past");
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+    story.violation("edge", "badged", "r-edge", "no badge in revision 2", 4549);
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  @Test
+  void aFailureWithinItsBoundOfTheEndOfThePastStillNeedsAVerdict() {
+    assertThat(Checker.check(withPassAt(4549).history()).broken()).isNotEmpty();
+  }
+
+  @Test
+  void aFailureJustBeyondItsBoundOfTheEndOfThePastMustBeAViolation() {
+    Story story = withPassAt(4555);
+    story.doubt("edge", "badged", "r-edge", 4555, "past");
+    assertThat(Checker.check(story.history()).broken()).contains(Promise.NO_NEEDLESS_DOUBT);
+    story.violation("edge", "badged", "r-edge", "no badge in revision 2", 4555);
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  private static Story withPassAt(long timeMs) {
+    Story story = new Story();
+    story.sent("pass", "", "r-edge", 0, timeMs);
+    return story;
+  }
+
   @Test
   void waitsCountAgainstTheFaultThatCaughtThem() {
     assertThat(Timings.report(new Story().history()).lines())
