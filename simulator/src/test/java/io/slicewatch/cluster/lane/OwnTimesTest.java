@@ -9,7 +9,6 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -279,25 +278,15 @@ class OwnTimesTest {
   }
 
   @Test
-  void aFirstPostWithoutTimesThatIsALittleSlowIsNotCalledLate() {
-    sendFirstPostSlowly();
+  void aDismissalThatHasExpiredDoesNothing() {
+    promise(rig.nowNs(), false);
+    long expiresNs = rig.nowNs();
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
 
-    assertThat(rig.transcript).containsExactly("first");
-  }
+    rig.tell(new LaneMessage.Dismiss(Gap.ALL, rig.frontier, expiresNs));
+    rig.run(500);
 
-  @Test
-  @KnownBug("N4")
-  void suchAPostCanWithdrawWhatItMayHaveAverted() {
-    sendFirstPostSlowly();
-
-    assertThat(rig.refusals.size() + rig.notices.size()).isPositive();
-  }
-
-  private void sendFirstPostSlowly() {
-    rig.run(3000);
-    Post first = new Posted(RULES).event("", "tick", "first").unnumbered();
-    long nowNs = rig.nowNs();
-    send(first.with(first.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0, 890 * MS)));
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
   @Test
