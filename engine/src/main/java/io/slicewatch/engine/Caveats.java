@@ -74,7 +74,8 @@ public final class Caveats implements VerdictSink {
         && steps.size() > 1
         && steps.get(steps.size() - 2).timeNs() <= cutNs
         && steps.getLast() instanceof Evidence.Event
-        && isOf(violation, rule -> FirstRelease.mayHaveUnseenRound(rule, violation.timeNs() - cutNs));
+        && isOf(
+            violation, rule -> FirstRelease.mayHaveUnseenRound(rule, violation.timeNs() - cutNs));
   }
 
   /** Whether a verdict may be of such a version. A text that was applied again has several. */

@@ -52,13 +52,15 @@ class EditsKeepTheirPromiseTest {
           state start { on a set sum = n -> open }
           state open { on a if (sum + n > N) fail "over"
             on a set sum = sum + n -> open
-            after D -> done }""",
+            after D -> done }\
+          """,
           """
           var sum: int = 0
           state start { on a set sum = 1 -> open }
           state open { on a if (sum < N) set sum = sum + 1
             on a fail "over"
-            on b set sum = 0 }""",
+            on b set sum = 0 }\
+          """,
           """
           state start { on a -> held }
           state held { on b -> free
@@ -66,7 +68,8 @@ class EditsKeepTheirPromiseTest {
           state late { on b -> free
             on c fail "late" }
           state free { on a -> held
-            after D -> done }""");
+            after D -> done }\
+          """);
 
   static IntStream seeds() {
     return RandomCase.seeds(300);
@@ -94,8 +97,7 @@ class EditsKeepTheirPromiseTest {
     String body =
         Pattern.compile("\\b[DN]\\b")
             .matcher(BUSY.get(choice % BUSY.size()))
-            .replaceAll(
-                found -> found.group().equals("D") ? duration(given) : small(given, 1, 5));
+            .replaceAll(found -> found.group().equals("D") ? duration(given) : small(given, 1, 5));
     return EVENTS + "rule r0 per k {\n" + body + "\n}";
   }
 
@@ -151,7 +153,8 @@ class EditsKeepTheirPromiseTest {
     assertThat(verdicts.stream().filter(Verdict::isViolation).map(Fleet::finding))
         .as("violations that keep both texts, of %s", story)
         .allMatch(told ->
-            ofOld.contains(told) || hasFailure(ofNew, told.binding(), Long.MIN_VALUE, told.timeNs()));
+            ofOld.contains(told)
+                || hasFailure(ofNew, told.binding(), Long.MIN_VALUE, told.timeNs()));
     List<Finding> told =
         verdicts.stream().filter(v -> v.isViolation() || v.suspect()).map(Fleet::finding).toList();
     assertThat(failuresOfBoth(given, edited.rules().getFirst(), editNs))

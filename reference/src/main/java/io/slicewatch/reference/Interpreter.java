@@ -219,8 +219,8 @@ public final class Interpreter {
 
   /**
    * From a time on, another text has the rule's name. No fresh instance is made, and those that are
-   * {@linkplain Handover handed over} are forgotten. This shares the product's
-   * decision, which {@code EditsKeepTheirPromiseTest} checks without it.
+   * {@linkplain Handover handed over} are forgotten. This shares the product's decision, which
+   * {@code EditsKeepTheirPromiseTest} checks without it.
    *
    * @param hasPast whether that text has missed events
    */
@@ -356,11 +356,17 @@ public final class Interpreter {
                   ? new Step(old, false)
                   : new Step(
                       new Instance(
-                          old.state, variables, old.deadlineNs, false, old.enteredLingering, lingers),
+                          old.state,
+                          variables,
+                          old.deadlineNs,
+                          false,
+                          old.enteredLingering,
+                          lingers),
                       true);
           default -> {
             long deadlineNs = deadlineNs(line, variables, before.timeNs());
-            yield new Step(new Instance(line.target(), variables, deadlineNs, false, lingers, false), true);
+            yield new Step(
+                new Instance(line.target(), variables, deadlineNs, false, lingers, false), true);
           }
         };
     List<Expr> failure = line.failure();

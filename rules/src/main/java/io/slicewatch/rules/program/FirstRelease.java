@@ -46,8 +46,8 @@ public final class FirstRelease {
   public static boolean mayHaveUnseenRound(RuleVersion rule, long afterNs) {
     Rule outline = rule.written().outline();
     return outline != null
-            && outline.states().size() == STATES_WITH_ROUNDS
-            && outline.states().get(WAITING).name().equals("waiting")
+        && outline.states().size() == STATES_WITH_ROUNDS
+        && outline.states().get(WAITING).name().equals("waiting")
         && afterNs <= rule.timer(WAITING).durationNs();
   }
 
@@ -82,8 +82,7 @@ public final class FirstRelease {
     State counting = text.states().get(COUNTING);
     Transition over = counting.on().getFirst();
     Transition within = counting.on().getLast();
-    List<Transition> lines =
-        List.of(failing(over, over, OVER), failing(within, over, PERHAPS));
+    List<Transition> lines = List.of(failing(over, over, OVER), failing(within, over, PERHAPS));
     List<State> states = new ArrayList<>(text.states());
     states.add(new State(PERHAPS_OVER, lines, null, List.of(), counting.place()));
     states.add(new State("over", lines, null, List.of(), counting.place()));

@@ -128,7 +128,8 @@ final class RuleHistory {
       if (rule != null) {
         boolean hasPast =
             !change.fresh()
-                && rule.triggers().stream().anyMatch(on -> change.typesBefore().contains(on.event()));
+                && rule.triggers().stream()
+                    .anyMatch(on -> change.typesBefore().contains(on.event()));
         version.successors.add(new Successor(fromNs, rule, hasPast));
       }
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);

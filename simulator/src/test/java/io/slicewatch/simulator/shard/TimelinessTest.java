@@ -60,7 +60,8 @@ class TimelinessTest {
   /** A turn takes no time here, so they are counted. A walk from 1970 takes thousands. */
   @Test
   void aNewRuleTakesNoMoreTurnsToStartOnAShardWithManyRows() {
-    try (ShardRig rig = new ShardRig(RULES, new Shape(2, 2, 1, 1, 1L << 30, Duration.ofMinutes(1)))) {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(2, 2, 1, 1, 1L << 30, Duration.ofMinutes(1)))) {
       Application till = rig.source("till", "open", "pay");
       long withFewRows = tasksToAlertOfNewRule(rig, till, "first");
       rig.play(6_000, 1, i -> till.emit("open", Map.of("id", "i" + i)));
