@@ -16,6 +16,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class Primary implements ClientListener {
   private final Registry registry;
   private final Intake intake;
   private final Newcomers newcomers;
+  private final Log log;
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
   private final PostWatch postWatch;
@@ -94,6 +96,7 @@ final class Primary implements ClientListener {
     this.map = map;
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
+    this.log = log;
     this.committed = committed;
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
@@ -131,6 +134,7 @@ final class Primary implements ClientListener {
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
     admission.follow(map, lane);
+    admission.setMayBeSkipped(rollback.maySkip(0));
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -163,6 +167,7 @@ final class Primary implements ClientListener {
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
+      case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward ->
           forerunners.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
@@ -182,6 +187,16 @@ final class Primary implements ClientListener {
         follow(update.map());
       }
       default -> feed.receive(from, message);
+    }
+  }
+
+  private void tellOpenGaps(Address copy, long fromOffset) {
+    rollback.subscribed(fromOffset);
+    if (!rollback.isFilling()) {
+      long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
+      LaneMessage answer =
+          new LaneMessage.OpenGaps(lane, untilNs, log.doubtfulEnd(), gaps.openGaps());
+      afterCommit(() -> context.send(copy, answer));
     }
   }
 
@@ -336,6 +351,7 @@ final class Primary implements ClientListener {
     rollback.tick(map);
     timeDoubts.log(map, lane);
     shedder.advise(this::move);
+    admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
