@@ -1,17 +1,17 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Map;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +170,8 @@ final class Case {
     for (int level = 0; level < possible.length; level++) {
       if (RuleShape.inside(mask, shape.levels[level])) {
         List<World> worlds = anything[level].worlds();
-        possible[level] = possible[level].join(worlds.stream().map(w -> w.restingOn(cause)).toList());
+        possible[level] =
+            possible[level].join(worlds.stream().map(w -> w.restingOn(cause)).toList());
       }
     }
   }
@@ -308,7 +309,8 @@ final class Case {
     boolean wasKnown = reported && hasOnePlainWorld();
     for (int level = 0; level < possible.length; level++) {
       List<World> more = early[level].keeping(timeline::allows).hidden();
-      more.removeIf(w -> w.deadlineNs().high() >= timeNs || w.deadlineNs().high() < timeNs - slackNs);
+      more.removeIf(
+          w -> w.deadlineNs().high() >= timeNs || w.deadlineNs().high() < timeNs - slackNs);
       more.addAll(firedBy(timeNs + slackNs, level));
       possible[level] = more.isEmpty() ? possible[level] : possible[level].join(more);
     }

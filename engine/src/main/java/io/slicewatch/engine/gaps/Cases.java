@@ -120,7 +120,8 @@ final class Cases {
    * @param errorNs how far its time may be off
    * @param all whether to open cases for bindings that no stored case bears on
    */
-  ScratchMap<Case> matching(Binding event, long timeNs, long errorNs, boolean all, TimerListener listener) {
+  ScratchMap<Case> matching(
+      Binding event, long timeNs, long errorNs, boolean all, TimerListener listener) {
     table.forEachContaining(
         event,
         binding -> {

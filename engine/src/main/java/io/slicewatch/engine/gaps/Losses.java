@@ -44,7 +44,8 @@ final class Losses {
                 && shape.keepsTotals
                 && plain.reported
                 && outcome.moves().stream().map(Move::to).anyMatch(shape::hasLostTotal);
-        Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs(), event.errorNs());
+        Case opened =
+            isHopeless ? plain : cases.open(binding, row, event.timeNs(), event.errorNs());
         opened.reported = plain.reported;
         follow(opened, step, event, drop);
       }
@@ -172,7 +173,8 @@ final class Losses {
       taker.accept(cases.peek(binding, event.timeNs(), event.errorNs()));
       return;
     }
-    ScratchMap<Case> touched = cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
+    ScratchMap<Case> touched =
+        cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
     if (pins) {
       touched.put(binding, cases.pin(binding, event.timeNs()));
     }

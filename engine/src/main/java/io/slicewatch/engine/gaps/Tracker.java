@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -15,9 +14,8 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +117,10 @@ final class Tracker {
         events,
         untraced,
         timers,
-        (trigger, hash) -> !shape.isFull(trigger) || cases.table.mayConcern(fullMask, hash) || edges.races().mayConcern(hash),
+        (trigger, hash) ->
+            !shape.isFull(trigger)
+                || cases.table.mayConcern(fullMask, hash)
+                || edges.races().mayConcern(hash),
         isOverflowing);
   }
 
@@ -157,7 +158,8 @@ final class Tracker {
   }
 
   private void passCases(long timeNs) {
-    for (long nextNs; (nextNs = edges.races().nextSettlementNs()) - 1 <= timeNs && nextNs != Timer.NEVER; ) {
+    for (long nextNs;
+        (nextNs = edges.races().nextSettlementNs()) - 1 <= timeNs && nextNs != Timer.NEVER; ) {
       reviewCases(nextNs - 1);
       edges.settle(judge);
     }
@@ -203,7 +205,8 @@ final class Tracker {
       Step step = event.step(shape);
       ScratchMap<Case> matching = cases.matching(binding, timeNs, event.errorNs(), opensAll, judge);
       matching.drain((_, doubt) -> {
-        edges.inAnyOrder(doubt, event, hasRival, () -> judge.stepped(doubt, doubt.take(step, true), event));
+        edges.inAnyOrder(
+            doubt, event, hasRival, () -> judge.stepped(doubt, doubt.take(step, true), event));
         if (event.hasErrorBound()) {
           doubt.allowForGapsAround(timeline, event);
           losses.allowForLateEventsAround(doubt, event);

@@ -1,9 +1,9 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.Function;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -87,7 +87,8 @@ final class FailureJudge {
   }
 
   /** See {@link Margins#hasRival}. */
-  boolean hasRacer(RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums) {
+  boolean hasRacer(
+      RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums) {
     Slice slice = slice(races, binding);
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(timeNs);

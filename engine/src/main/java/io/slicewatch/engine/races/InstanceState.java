@@ -105,7 +105,10 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
 
   /** Whether both are known, and differ in no more than the error of one deadline. */
   boolean isLike(InstanceState other) {
-    return hasValuesOf(other) && !hasOpenTimer() && !other.hasOpenTimer() && due().overlaps(other.due());
+    return hasValuesOf(other)
+        && !hasOpenTimer()
+        && !other.hasOpenTimer()
+        && due().overlaps(other.due());
   }
 
   private boolean hasValuesOf(InstanceState other) {

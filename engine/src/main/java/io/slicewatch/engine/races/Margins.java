@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.IntPredicate;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -244,14 +244,18 @@ final class Margins {
     SliceEvent event = slice.get(index);
     List<Integer> racers = new ArrayList<>();
     Proofs earlier = Proofs.before(event);
-    for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs); i >= first && racers.size() < most; i--) {
+    for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs);
+        i >= first && racers.size() < most;
+        i--) {
       if (isNear(i, event) && !earlier.covers(slice.get(i)) && isWanted.test(i)) {
         racers.add(i);
       }
     }
     Collections.reverse(racers);
     Proofs later = Proofs.after(event);
-    for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1); i < end && racers.size() < most; i++) {
+    for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1);
+        i < end && racers.size() < most;
+        i++) {
       if (isNear(i, event) && !later.covers(slice.get(i)) && isWanted.test(i)) {
         racers.add(i);
       }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.stream.IntStream;
 import io.slicewatch.engine.races.Orders.Outcome;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
@@ -28,7 +28,8 @@ final class Observers {
    * @param reachedNs an event that truly happened at or after this came after all the moves
    * @param during the scenarios on the way from the point before
    */
-  private record Point(int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {}
+  private record Point(
+      int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {}
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -101,7 +102,11 @@ final class Observers {
    * @param meetingOthers is given those of the rest that {@link SliceReplay#meetingOthers} lists
    * @param playedNs every move before this true time has been made
    */
-  void judge(long playedNs, Consumer<SliceEvent> suspects, Consumer<SliceEvent> meetingOthers, LongConsumer undecided) {
+  void judge(
+      long playedNs,
+      Consumer<SliceEvent> suspects,
+      Consumer<SliceEvent> meetingOthers,
+      LongConsumer undecided) {
     int place = 0;
     for (Placed observer : failing) {
       while (place + 1 < points.size() && points.get(place + 1).taken <= observer.writersBefore) {
@@ -113,7 +118,8 @@ final class Observers {
         suspects.accept(observer.event);
       } else {
         Point before = points.get(lastBefore(observer.event, place));
-        if (before.after.offersOthers(before.trace, steps.metBy(observer.event), observer.event.span())) {
+        if (before.after.offersOthers(
+            before.trace, steps.metBy(observer.event), observer.event.span())) {
           meetingOthers.accept(observer.event);
         }
       }
@@ -158,7 +164,9 @@ final class Observers {
     }
     // The replay goes on without a dropped event that races with no other writer.
     boolean isReplayed =
-        IntStream.range(firstRival, rivalsEnd).noneMatch(i -> writers.events.get(i).isLost() && writers.floorNs(i + 1) < event.span().lastNs());
+        IntStream.range(firstRival, rivalsEnd)
+            .noneMatch(i ->
+                writers.events.get(i).isLost() && writers.floorNs(i + 1) < event.span().lastNs());
     return (isReplayed && orders.alwaysFails(between(base, firstRival, rivalsEnd), event))
         || failsInEveryOrder(start.after, race, observer.writersBefore - start.taken);
   }

@@ -232,7 +232,8 @@ final class RaceSearch {
         && block.latestNs(earlier) > block.earliestNs(later)
         && !SliceEvent.isProved(
             block.timeNs(earlier),
-            SliceEvent.hasSharedTime(block.timeNs(earlier), block.tagNs(earlier), block.earliestNs(earlier)),
+            SliceEvent.hasSharedTime(
+                block.timeNs(earlier), block.tagNs(earlier), block.earliestNs(earlier)),
             sources.incarnation(block.source(earlier)),
             block.tagNs(later),
             sources.incarnation(block.source(later)));

@@ -28,7 +28,12 @@ final class Replays {
   private static final int MOST_SHARED_RESULTS = 256;
 
   private record Result(
-      RacedBinding kept, List<Step> suspects, List<Tried> tried, List<Step> meetingOthers, List<Long> settlementsNs, long undecidedNs) {}
+      RacedBinding kept,
+      List<Step> suspects,
+      List<Tried> tried,
+      List<Step> meetingOthers,
+      List<Long> settlementsNs,
+      long undecidedNs) {}
 
   /** The events of bindings that have none of their own, and their results by how they start. */
   private record SharedSlice(
@@ -152,7 +157,13 @@ final class Replays {
 
   private Result play(RacedBinding start, List<SliceEvent> events) {
     SliceReplay replay = new SliceReplay(races.steps(), start, events, stretch, races.mayMeetGaps);
-    return new Result(replay.kept(), replay.suspects, replay.tried, replay.meetingOthers, replay.settlementsNs, replay.undecidedNs());
+    return new Result(
+        replay.kept(),
+        replay.suspects,
+        replay.tried,
+        replay.meetingOthers,
+        replay.settlementsNs,
+        replay.undecidedNs());
   }
 
   private void note(Binding binding, Result result, RacedBinding kept) {

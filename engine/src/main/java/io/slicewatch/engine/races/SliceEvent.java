@@ -80,14 +80,24 @@ record SliceEvent(
   /** Whether this is known to have come before an event that is later in the trace. */
   boolean precedes(SliceEvent later) {
     return span.lastNs() <= later.span.firstNs()
-        || isProved(timeNs, hasSharedTime(timeNs, tagNs, span.firstNs()), incarnation, later.tagNs, later.incarnation);
+        || isProved(
+            timeNs,
+            hasSharedTime(timeNs, tagNs, span.firstNs()),
+            incarnation,
+            later.tagNs,
+            later.incarnation);
   }
 
   /**
    * Whether an event came before one that is later in the trace, whatever the clocks say. A tag
    * that is merely later proves nothing, since it may come from a third source with a fast clock.
    */
-  static boolean isProved(long timeNs, boolean hasSharedTime, long incarnation, long laterTagNs, long laterIncarnation) {
+  static boolean isProved(
+      long timeNs,
+      boolean hasSharedTime,
+      long incarnation,
+      long laterTagNs,
+      long laterIncarnation) {
     return (incarnation == laterIncarnation && Sources.isOrdered(incarnation))
         || (laterTagNs == timeNs && !hasSharedTime)
         || (laterTagNs >= timeNs && Tags.isSignedBy(laterTagNs, incarnation));

@@ -83,7 +83,12 @@ final class SliceReplay {
   private boolean differedBeforeMove;
 
   /** Plays a binding from what was kept, given its events after the cut. */
-  SliceReplay(ScenarioSteps steps, RacedBinding start, List<SliceEvent> events, Stretch stretch, boolean findsSettlements) {
+  SliceReplay(
+      ScenarioSteps steps,
+      RacedBinding start,
+      List<SliceEvent> events,
+      Stretch stretch,
+      boolean findsSettlements) {
     this.findsSettlements = findsSettlements;
     this.steps = steps;
     this.orders = new Orders(steps);
