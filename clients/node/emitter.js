@@ -100,6 +100,9 @@ class Emitter {
 
   /** Returns what went wrong, if anything did. */
   _write(event, { body, isWhole }, causeNs) {
+    if (this._spool && !this._spool.isIntact()) {
+      this.close();
+    }
     this._spool = this._spool || this._folder.open();
     const momentNs = process.hrtime.bigint();
     const nowNs = this._nowNs(momentNs);

@@ -144,6 +144,11 @@ class Spool {
     return true;
   }
 
+  /** Tells whether its log has not been deleted. */
+  isIntact() {
+    return fs.fstatSync(this.log).nlink > 0;
+  }
+
   isWatched() {
     return fs.existsSync(this.file('watched'));
   }

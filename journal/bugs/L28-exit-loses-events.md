@@ -36,5 +36,12 @@ in the first test. It is now taken back as soon as the caller has it.
 **Cost.** One more volatile read in `emit`. The close now follows the application's hooks. A hook that ends in `Runtime.halt` leaves the source to an
 adopter, as a kill does. See [N52](N52-exit-hook.md), and N50 and N56, which this fix caused.
 
-**Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. The gap is now at the right time, but no lane has
-held that type's frontier, so the drop is late, and the engine takes a late drop at the frontier even if the rule has not got that far. `LaggingBridgeTest` has a case for it that is expected to fail.
+**Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. `LaggingBridgeTest` has a case for it that is expected to fail.
+
+## Why no design can know
+
+A bridge declares `hold`, is 6 s behind, and relays a hold whose deadline has passed. Take two runs that are the same up to then. In one it next relays a timely `capture`, which it never declared, and in the other there is none.
+A violation that an overdue source could not change must come on time, and a source of `hold` cannot change this one. So the second run reports it before the bridge's next event, and the first cannot do otherwise.
+For that type the bridge is a source before its first contact, and the safest course is the same: its event is a gap at its own time, and withdraws the violation.
+
+Placing the late event by each rule's progress would spare the runs in which the capture comes before the report. It would need a late event to be routed once for each rule, and would leave the case above.

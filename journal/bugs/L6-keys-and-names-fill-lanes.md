@@ -14,10 +14,11 @@ by number, so it had to stay, with its types, until the log was trimmed. Nothing
 | A retry was applied twice after 600 other keys, or after 560,000 in five minutes | One receipt for each key. A receipt is dropped only when it is over 10 minutes old and 500,000 are newer. At a million young ones, new keys get 429 |
 | Shards kept a table as long as the lane's greatest number, 300 MB after three days, and the number overflowed | A batch names a post's sources itself. So it does for emitters past the 1,048,576th, whose numbers may therefore come round again |
 | Each instance that a keyed post opened pinned 300 bytes of heap | A keyed post borrows its node's incarnation, as a plain one does. Its receipt keeps the tag for a retry |
+| A source name of its own for each event pinned about 200 bytes of heap for each live instance, which no budget counted | The table of sources counts in the rows' budget. Two nodes of 1g refused events at 506,000, and took them again 90 s after the rule was removed. A table never shrinks, so a node that is full begins a new one every two minutes |
 
 A head over 16 MiB is compressed, so that a lane that an earlier release has filled fits in a message. Its first start still needs the heap for those sources.
 
-**Tests.** `ManySourcesTest`, `RetriesTest`, `RouterTest`. The scripts that showed it pass. No test opens a folder whose head an earlier release had filled: the test builds that head in memory.
+**Tests.** `ManySourcesTest`, `SourceTablesTest`, `RetriesTest`, `RouterTest`. The scripts that showed it pass. No test opens a folder whose head an earlier release had filled: the test builds that head in memory.
 
 **Designs that were dropped.** Backpressure on the number of ended sources needs a trim to end it, and a Kafka partition that is held back can be what prevents the trim. Numbering
 keyed posts as plain ones loses the key, which `RefusedPosts` and `wasOvertaken` need. So the part keeps the key, and the loan travels beside it. A post that was refused and comes again gets no loan: it may
@@ -28,8 +29,10 @@ Forgetting idle sources must be the same in every replay, because later notes na
 **Cost.** Entries and heads are version 4, and batches version 5. Each post logs its used types again, about 25 bytes a field. A lane takes at most about 1,700 new keys a second for long. Receipts take up to 11 MiB,
 twice on a primary. Emitters past a lane's first million are named in every batch. Speed was not measured.
 
-**Left.**
+**Left.** A key that is used again with another first `source` gets 200, not 422. Both bodies are applied once, and retries of each are repeats, so nothing is lost or doubled. `RetriesTest` has the case, marked as open.
+The first source chooses the lane, and two ways round that were thought through and not built:
 
-- A key that is used again with another first `source` gets 200, not 422. Both bodies are applied once, and retries of each are repeats. The first source chooses the lane, so a check needs a second lane and a second commit, or moves
-  old receipts out of reach across an upgrade. This was reasoned about, and not tried. `RetriesTest` has the case, marked as open.
-- Source names that are all different, or a new numbered incarnation for each request, still pin about 200 bytes of heap for each live instance that they opened, which no budget counts.
+| Way | Why not |
+|---|---|
+| Choose the lane by the key | A refused post that is mended under a new key would reach another lane, and stay a gap. Receipts from before an upgrade would be out of reach, so a retry would count twice |
+| First claim the key in a lane of its own | Each keyed post would need two lanes, two commits and two receipts, which halves the rate of keys that a cluster takes |

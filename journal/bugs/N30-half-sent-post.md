@@ -20,3 +20,8 @@ A body that took over 1 s still made the lane await retries. The lane is now tol
 fails its limit of 2 s, with 3.5 s and 2.1 s, though all 40 violations are now exact. Waiting less would make a post of 2 s late news, and so raise a false violation first.
 
 **Left.** That delay. With bodies that take 1.5 s, no violation is a suspect any more, but the slowest alert took just over the 2 s that the tester's script allows.
+
+## Why no design can know
+
+A post without times happened at its first byte, and its unread part may hold any type that is posted. So a half-sent post is a slow source of those types, which may meet a deadline that falls after that byte. Whether it will end cannot be known.
+An alert within 2 s is then either a violation that may be false, or a suspect. Only a wait gives a conclusive one, as for any slow source. The wait is 3 s where a silent source gets 30 s, since anyone who reaches the port can cause it.

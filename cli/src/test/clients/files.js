@@ -28,3 +28,8 @@ assert.deepStrictEqual(Object.keys(large), ['@event', 'hold', '@after', '@lost']
 while (emitter.emit('hold', { hold: 'filler', note: 'x'.repeat(10000) }));
 assert(!emitter.emit('other', {}));
 assert(fs.existsSync(path.join(spool, 'type-other')));
+
+fs.rmSync(path.join(folder, 's'), { recursive: true });
+assert(emitter.emit('hold', { hold: 'after the cleaner' }));
+const [successor] = fs.readdirSync(clients);
+assert(fs.readFileSync(path.join(clients, successor, '0.log'), 'utf8').includes('the cleaner'));

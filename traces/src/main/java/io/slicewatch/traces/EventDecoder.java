@@ -73,6 +73,9 @@ final class EventDecoder {
     events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
     events.traceOffsets[event] = -1;
     if (type == Events.UNDECLARED) {
+      if (!Utf8.isValid(line.bytes, line.starts[name], line.ends[name] - line.starts[name])) {
+        throw line.wrong(name, FieldValues.NOT_UTF8);
+      }
       ignored.event(line, name, declared);
     } else if (traceId(offset)) {
       events.traceOffsets[event] = offset;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TraceReaderTest {
@@ -170,6 +171,13 @@ class TraceReaderTest {
     }
     byte[] both = ByteBuffer.allocate(2 * member.length).put(member).put(member).array();
     assertThat(Reading.of(both, TraceOptions.DEFAULT, 999, 1).events()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"event\":\"Geprüft\",\"time\":1800000000}\n", "event,time\nGeprüft,1800000000\n"})
+  void aTypeInAnotherEncodingIsNotTakenForAnUndeclaredOne(String text) {
+    assertThatThrownBy(() -> Reading.of(text.getBytes(ISO_8859_1), TraceOptions.DEFAULT, 999, 1))
+        .hasMessageContaining("save the file as UTF-8");
   }
 
   @Test

@@ -51,6 +51,7 @@ public final class PostDesk implements Actor {
    * @param change the newest change that the node knew when it read the events
    * @param again the answer that made the node read this post again, if one did
    * @param uploadNs see {@link Post.Arrival}
+   * @param home what chooses its lane, or null for the name of its first source
    */
   public record Submit(
       Post post,
@@ -60,7 +61,8 @@ public final class PostDesk implements Actor {
       long readNs,
       int change,
       @Nullable Reread again,
-      long uploadNs)
+      long uploadNs,
+      @Nullable String home)
       implements Message {
     /** Submits a post that arrived all at once. */
     public Submit(
@@ -71,7 +73,7 @@ public final class PostDesk implements Actor {
         long readNs,
         int change,
         @Nullable Reread again) {
-      this(post, refused, onArrival, earliestNs, readNs, change, again, 0);
+      this(post, refused, onArrival, earliestNs, readNs, change, again, 0, null);
     }
 
     /** Submits a post whose reading no change of rules can outdate. */
@@ -232,9 +234,10 @@ public final class PostDesk implements Actor {
             submit.uploadNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
+    int lane = laneOf(Objects.requireNonNullElse(submit.home(), first.source()));
     Open before = submit.again() == null ? null : rereading.remove(submit.again().id());
     if (submit.again() != null && before == null) {
-      context.send(caller, new Unanswered(laneOf(first.source())));
+      context.send(caller, new Unanswered(lane));
       return;
     }
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
@@ -259,7 +262,7 @@ public final class PostDesk implements Actor {
         new Open(
             caller,
             new Forward(nextId++, post, submit.refused(), submit.change()),
-            laneOf(first.source()),
+            lane,
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
     open.put(sent.forward.id(), sent);

@@ -23,6 +23,7 @@ final class ClientFolder {
   static final String HEADER = "source.json";
   static final int VERSION = 1;
   private static final String SEGMENT = ".log";
+  private static final String IN_HOSTS_LANE = "with-host";
   private static final String WATCHED = "watched";
   private static final String TYPE = "type-";
   private static final String LOST = "lost-";
@@ -202,6 +203,17 @@ final class ClientFolder {
   }
 
   /** Tells the emitter that the cluster waits for it. */
+  /**
+   * Whether its source is in its host's lane, which is so unless an agent of an earlier release has
+   * put it in that of its name. Call this before the first batch.
+   */
+  boolean settleInHostsLane() throws IOException {
+    if (!isWatched()) {
+      Files.write(path.resolve(IN_HOSTS_LANE), new byte[0]);
+    }
+    return Files.exists(path.resolve(IN_HOSTS_LANE));
+  }
+
   void markWatched() throws IOException {
     Files.write(path.resolve(WATCHED), new byte[0]);
   }

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,10 @@ final class ClientRelay {
   private final IntSupplier shareBytes;
   private final ClientFolder.Header header;
   private final String host;
+
+  /** A host's sources can wait in a newcomer's place only in their own lane. */
+  private final @Nullable String home;
+
   private BatchDraft.Settled settled;
   private long position;
 
@@ -72,6 +77,7 @@ final class ClientRelay {
     this.newcomers = newcomers;
     this.shareBytes = shareBytes;
     this.host = Files.readString(HOST_NAME).strip();
+    this.home = folder.settleInHostsLane() ? header.boot() : null;
     this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
     // If an earlier agent got further, the cluster answers with its position.
     this.position = folder.firstPosition();
@@ -216,7 +222,7 @@ final class ClientRelay {
     long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
     List<String> types =
         Stream.concat(header.events().stream(), folder.markedTypes().stream()).distinct().toList();
-    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null);
+    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null, home);
   }
 
   /** Returns whether the cluster is at the batch's end. */

@@ -127,6 +127,26 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
+  void aNewLogGoesToItsHostsLaneAndTheNextAgentKeepsItThere() throws Exception {
+    killsAgent = batch -> batch.header().closes();
+    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+    killsAgent = _ -> false;
+
+    run();
+
+    assertThat(taken).map(batch -> batch.header().log().home()).containsOnly(ClockFiles.boot());
+  }
+
+  @Test
+  void oneThatAnEarlierReleaseRelayedStaysInTheLaneOfItsName() throws Exception {
+    Files.createFile(folder.resolve("watched"));
+
+    run();
+
+    assertThat(taken).isNotEmpty().allMatch(batch -> batch.header().log().home() == null);
+  }
+
+  @Test
   void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
     writeHeader("an earlier boot");
 

@@ -195,7 +195,8 @@ final class EventRoutes {
         call.arrival().readNs(),
         change,
         again,
-        Math.max(0, call.arrival().wholeNs() - call.arrival().earliestNs()));
+        Math.max(0, call.arrival().wholeNs() - call.arrival().earliestNs()),
+        null);
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

@@ -166,15 +166,19 @@ final class RefusedBody implements PostLines {
     List<String> named = EVENT.matcher(text).results().map(match -> match.group(1)).toList();
     boolean isPlain = named.size() >= Math.max(1, text.chars().filter(c -> c == '{').count());
     Predicate<String> occurs = isPlain ? Set.copyOf(named)::contains : text::contains;
+    boolean isUtf8 = text.indexOf('\uFFFD') < 0;
     return IntStream.range(0, declared.schemas().size())
-        .filter(type -> !isSpeltPlainly(type) || occurs.test(declared.spelling(type)))
+        .filter(type -> !isSpeltPlainly(type, isUtf8) || occurs.test(declared.spelling(type)))
         .mapToObj(declared.schemas()::get)
         .toList();
   }
 
-  /** A search cannot rule out a spelling with quotes, backslashes or control characters. */
-  private boolean isSpeltPlainly(int type) {
-    return declared.spelling(type).chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\');
+  /**
+   * A search cannot rule out a spelling with quotes, backslashes or control characters, nor one
+   * beyond ASCII in a text of another encoding.
+   */
+  private boolean isSpeltPlainly(int type, boolean isUtf8) {
+    return declared.spelling(type).chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\' || (c > '~' && !isUtf8));
   }
 
   private static String unescape(MatchResult escape) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param delayNs how far the times of its records may be out of order
  * @param host the host that it ends with, or null if there is none
  * @param oneProducer true if the records without a source happened in the log's order
+ * @param home logs with the same one share a lane. It must never change. Null stands for its name
  */
 public record RelayedLog(
     String name,
@@ -25,7 +26,20 @@ public record RelayedLog(
     @Nullable TraceOptions layout,
     long delayNs,
     @Nullable String host,
-    @Nullable Boolean oneProducer) {
+    @Nullable Boolean oneProducer,
+    @Nullable String home) {
+  /** A log whose lane goes by its name. */
+  public RelayedLog(
+      String name,
+      long incarnation,
+      @Nullable List<String> types,
+      @Nullable TraceOptions layout,
+      long delayNs,
+      @Nullable String host,
+      @Nullable Boolean oneProducer) {
+    this(name, incarnation, types, layout, delayNs, host, oneProducer, null);
+  }
+
   /** JSON can spell half of a character, which the cluster could not store and find again. */
   public RelayedLog {
     if (name != null) {
