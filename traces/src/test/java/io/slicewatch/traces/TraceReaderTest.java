@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceReaderTest {
   static final String JSON =
@@ -174,7 +174,11 @@ class TraceReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{\"event\":\"Geprüft\",\"time\":1800000000}\n", "event,time\nGeprüft,1800000000\n"})
+  @ValueSource(
+      strings = {
+        "{\"event\":\"Geprüft\",\"time\":1800000000}\n",
+        "event,time\nGeprüft,1800000000\n"
+      })
   void aTypeInAnotherEncodingIsNotTakenForAnUndeclaredOne(String text) {
     assertThatThrownBy(() -> Reading.of(text.getBytes(ISO_8859_1), TraceOptions.DEFAULT, 999, 1))
         .hasMessageContaining("save the file as UTF-8");

@@ -178,7 +178,10 @@ final class RefusedBody implements PostLines {
    * beyond ASCII in a text of another encoding.
    */
   private boolean isSpeltPlainly(int type, boolean isUtf8) {
-    return declared.spelling(type).chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\' || (c > '~' && !isUtf8));
+    return declared
+        .spelling(type)
+        .chars()
+        .noneMatch(c -> c < ' ' || c == '"' || c == '\\' || (c > '~' && !isUtf8));
   }
 
   private static String unescape(MatchResult escape) {

@@ -61,7 +61,16 @@ final class RelayRoutes {
     boolean knowsBookmarks = batch.header().log().oneProducer() != null;
     RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
     PostDesk.Submit submit =
-        new PostDesk.Submit(read.toPost(), false, false, 0, 0, rules.change(), again, 0, batch.header().log().home());
+        new PostDesk.Submit(
+            read.toPost(),
+            false,
+            false,
+            0,
+            0,
+            rules.change(),
+            again,
+            0,
+            batch.header().log().home());
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());
