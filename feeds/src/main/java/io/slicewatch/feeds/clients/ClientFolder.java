@@ -202,7 +202,6 @@ final class ClientFolder {
     }
   }
 
-  /** Tells the emitter that the cluster waits for it. */
   /**
    * Whether its source is in its host's lane, which is so unless an agent of an earlier release has
    * put it in that of its name. Call this before the first batch.
@@ -214,6 +213,7 @@ final class ClientFolder {
     return Files.exists(path.resolve(IN_HOSTS_LANE));
   }
 
+  /** Tells the emitter that the cluster waits for it. */
   void markWatched() throws IOException {
     Files.write(path.resolve(WATCHED), new byte[0]);
   }
