@@ -27,7 +27,8 @@ way out kept its old limit for ever.
 
 **Fix.** An instance is forgotten only if the new text then behaves as if it had seen the key's past. `Lockstep` tells that from the pairs of states that the two texts can be in.
 Otherwise the instance *lingers*: it runs until it would fail, `Caveats` makes that a suspect, and it ends. If the new text is a sliding window, lingering stops after one window. A state with no way
-out now lingers too, if the edit changed its lines. With `--fresh` there is no past, so nothing lingers.
+out now lingers too, if the edit changed its lines. With `--fresh` there is no past, so counts start again, and only a state that would be lost lingers
+([N102](N102-handover-loses-a-state.md)).
 
 | Not used | Why |
 |---|---|

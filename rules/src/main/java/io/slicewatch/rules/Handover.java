@@ -42,9 +42,6 @@ public final class Handover {
   private final Rule next;
   private final boolean hasPast;
 
-  /** The lines of the new text's first state. */
-  private final List<Transition> firstLines;
-
   /** A child that was forgotten in one of these would be copied from its parent again. */
   private final BitSet childStates = new BitSet();
 
@@ -74,7 +71,6 @@ public final class Handover {
     this.old = old;
     this.next = next;
     this.hasPast = hasPast;
-    this.firstLines = next.states().getFirst().on();
     List<Integer> deeper = new ArrayList<>();
     for (int level = 1; level < old.levels().length; level++) {
       deeper.add(old.levels()[level]);
@@ -86,7 +82,7 @@ public final class Handover {
         }
       }
     }
-    for (int state = 0; state < old.states().size() && hasPast; state++) {
+    for (int state = 0; state < old.states().size(); state++) {
       findLingering(state);
     }
   }
@@ -94,8 +90,7 @@ public final class Handover {
   /** What becomes of a line of a state that an event takes, or with no trigger a timer. */
   public Fate fate(int state, Transition line, @Nullable Trigger trigger) {
     if (startsRound(state, line, trigger) && !lingersAt(state, line, trigger)) {
-      boolean isLeft = trigger != null && (line.target() == state || isOutgrown(state));
-      return isLeft ? Fate.ENDS_SILENTLY : Fate.ENDS;
+      return isLeftToNewText(state, line) ? Fate.ENDS_SILENTLY : Fate.ENDS;
     }
     boolean isLast =
         trigger != null
@@ -140,17 +135,35 @@ public final class Handover {
     return opens(line, trigger) && (goesBack(state, line) || startsAfresh(state, line, trigger));
   }
 
+  /** Whether the new text is the one to judge the event with which a line starts a round. */
+  private boolean isLeftToNewText(int state, Transition line) {
+    return !line.triggers().isEmpty()
+        && (line.target() == state || (line.target() == Transition.STAY && !resetsAll(state, line)));
+  }
+
   /** Whether to forget the instance at the start of a round could hide what breaks both texts. */
   private boolean lingersAt(int state, Transition line, @Nullable Trigger trigger) {
-    if (!hasPast) {
+    if (!hasPast && (trigger == null || losesOnlyVariables(line, trigger))) {
       return false;
     } else if (line.failure() != null) {
-      return trigger != null && (line.target() == state || isOutgrown(state));
+      return isLeftToNewText(state, line);
     } else if (trigger == null) {
       return true;
     }
     lockstep = lockstep == null ? new Lockstep(old, next) : lockstep;
     return !lockstep.forgetsThePast(state, line, trigger);
+  }
+
+  /** Where the past is waived, counts start again, but a key must keep its state. */
+  private boolean losesOnlyVariables(Transition line, Trigger trigger) {
+    if (line.failure() != null) {
+      return line.guard() != null && readsVariables(line.guard());
+    }
+    return line.target() == Transition.STAY
+        || firstLines(next, line, trigger).stream()
+            .filter(Handover::keepsCopy)
+            .map(first -> next.states().get(Math.max(0, first.target())).name())
+            .allMatch(old.states().get(line.target()).name()::equals);
   }
 
   /** Whether an instance would stay in a state for ever, whose lines the new text has changed. */
@@ -191,12 +204,15 @@ public final class Handover {
 
   /** Whether a line of a cycle leaves the instance as the same event would leave a fresh one. */
   private boolean startsAfresh(int state, Transition line, Trigger trigger) {
+    List<Transition> first = firstLines(old, line, trigger);
     return old.outline() == null
         && reachable(line.target()).get(state)
         && setsAllAfresh(old, line)
-        && old.states().getFirst().on().stream()
-            .anyMatch(
-                first -> first.triggers().contains(trigger) && first.target() == line.target());
+        && !first.isEmpty()
+        && first.stream()
+            .filter(other -> keepsCopy(other) || other.failure() == null)
+            .allMatch(other ->
+                other.target() == line.target() && other.assignments().equals(line.assignments()));
   }
 
   /** Whether a line leaves an instance with nothing to remember. */
@@ -218,18 +234,28 @@ public final class Handover {
 
   /** Whether the new text starts an instance, or fails, on every event that takes an old line. */
   private boolean opens(Transition taken, Trigger trigger) {
+    List<Transition> first = firstLines(next, taken, trigger);
+    return !first.isEmpty()
+        && keepsCopy(first.getLast())
+        && first.stream().allMatch(line -> keepsCopy(line) || line.failure() != null);
+  }
+
+  /**
+   * The lines of a text's first state that an event may take if it takes an old line, or none if it
+   * may take none.
+   */
+  private static List<Transition> firstLines(Rule text, Transition taken, Trigger trigger) {
     List<Expr> known = fieldConditions(taken.guard());
-    for (Transition line : firstLines) {
-      if (line.triggers().stream().noneMatch(first -> first.event().equals(trigger.event()))) {
-        continue;
-      }
-      if (known.containsAll(conditions(line.guard()))) {
-        return keepsCopy(line);
-      } else if (!keepsCopy(line) && line.failure() == null) {
-        return false;
+    List<Transition> lines = new ArrayList<>();
+    for (Transition line : text.states().getFirst().on()) {
+      if (line.triggers().stream().anyMatch(first -> first.event().equals(trigger.event()))) {
+        lines.add(line);
+        if (known.containsAll(conditions(line.guard()))) {
+          return lines;
+        }
       }
     }
-    return false;
+    return List.of();
   }
 
   static boolean setsAllAfresh(Rule rule, Transition line) {

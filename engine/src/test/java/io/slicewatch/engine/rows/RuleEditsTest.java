@@ -350,6 +350,41 @@ class RuleEditsTest {
     assertThat(rig.engine.holdsNothing(0)).isTrue();
   }
 
+  /** Each has a, b, the edit, a and c. The first two would not be started so by a fresh key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          VIOLATION    | var again: bool = false state start { on a set again = false -> in } \
+          state in { on c if again fail "x"  on b -> out } \
+          state out { on a set again = true -> in  after %s -> done }
+          VIOLATION    | state start { on a if n == 0 -> free  on a -> plain } \
+          state free { on b -> gone } state plain { on c fail "x"  on b -> gone } \
+          state gone { on a -> plain  after %s -> done }
+          INCONCLUSIVE | state start { on a or b -> known } state known { on b -> locked } \
+          state locked { on a -> locked  on c fail "x"  after %s -> done }
+          INCONCLUSIVE | state start { on a -> paid } \
+          state paid { on a fail "x" -> paid  after %s -> done }
+          """)
+  void aKeyDoesNotLoseItsStateWithOrWithoutAPast(Verdict.Kind kind, String body) {
+    for (Set<String> past : List.of(Set.of("a", "b"), Set.<String>of())) {
+      history.clear();
+      Rig rig = start(body.formatted("1h"));
+      emit(rig, 1, "a", 0);
+      emit(rig, 2, "b", 0);
+      edit(rig, 3, body.formatted("2h"), past);
+      emit(rig, 4, "a", 0);
+      emit(rig, 5, "c", 0);
+      rig.advance(30 * SECOND);
+
+      assertThat(rig.verdicts)
+          .filteredOn(verdict -> verdict.message().equals("x"))
+          .extracting(Verdict::kind)
+          .containsExactly(kind);
+    }
+  }
+
   @Test
   void aTextWithACycleIsFinishedThoughItsPastWasAGap() {
     Rig rig = start("expect a at most once");

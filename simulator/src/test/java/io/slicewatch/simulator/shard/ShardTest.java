@@ -7,6 +7,7 @@ import static io.slicewatch.wire.FieldType.TEXT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -320,6 +321,31 @@ class ShardTest {
       assertThat(counted(rig, FeedMessage.Status::undeclaredFields))
           .isEqualTo(Map.of("pay.note", 40L));
       assertThat(counted(rig, FeedMessage.Status::undeclaredEvents)).isEqualTo(Map.of("pya", 1L));
+    }
+  }
+
+  @Test
+  void anEventThatOnlyAnOldTextCannotReadIsNoGapForTheOtherRules() {
+    String rules =
+        """
+        event hold(%sk: key) event pay(k: key)
+        rule few per %s { expect hold at most once }
+        rule needs per k { expect pay only after hold within 1m }
+        """;
+    try (ShardRig rig = new ShardRig(rules.formatted("j: key, ", "j"))) {
+      rig.source("old", "hold").emit("hold", Map.of("j", "j1", "k", "k1"));
+      rig.run(2);
+      rig.operator.await(new Request.ApplyRules(Map.of("all", rules.formatted("", "k")), true, false));
+      Field key = new Field("k", KEY);
+      Application app =
+          rig.source("new", List.of(EventSchema.of("hold", key), EventSchema.of("pay", key)));
+      app.emit("hold", Map.of("k", "k2"));
+      rig.run(1);
+      app.emit("pay", Map.of("k", "k3"));
+      rig.run(3);
+
+      assertThat(rig.inconclusive()).map(verdict -> verdict.rule().name()).containsOnly("few");
+      assertThat(rig.violated("needs", "k")).containsExactly("k3");
     }
   }
 
