@@ -138,7 +138,8 @@ public final class Handover {
   /** Whether the new text is the one to judge the event with which a line starts a round. */
   private boolean isLeftToNewText(int state, Transition line) {
     return !line.triggers().isEmpty()
-        && (line.target() == state || (line.target() == Transition.STAY && !resetsAll(state, line)));
+        && (line.target() == state
+            || (line.target() == Transition.STAY && !resetsAll(state, line)));
   }
 
   /** Whether to forget the instance at the start of a round could hide what breaks both texts. */

@@ -335,7 +335,8 @@ class ShardTest {
     try (ShardRig rig = new ShardRig(rules.formatted("j: key, ", "j"))) {
       rig.source("old", "hold").emit("hold", Map.of("j", "j1", "k", "k1"));
       rig.run(2);
-      rig.operator.await(new Request.ApplyRules(Map.of("all", rules.formatted("", "k")), true, false));
+      rig.operator.await(
+          new Request.ApplyRules(Map.of("all", rules.formatted("", "k")), true, false));
       Field key = new Field("k", KEY);
       Application app =
           rig.source("new", List.of(EventSchema.of("hold", key), EventSchema.of("pay", key)));
