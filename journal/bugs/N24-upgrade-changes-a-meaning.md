@@ -25,6 +25,9 @@ search, every violation that is left of this form has a failure of its own under
 is kept, and a key with no `for` is never again watched for timeouts. `oneLineRulesOfTheFirstReleaseKeepTheirInstancesAndVersions` failed, rightly. That test and the reproduction cannot both
 pass: the stored instance is the same with and without a hidden hold, and one demands the timeout that the other forbids.
 
+On real nodes the reproduction therefore still fails: of 887 verdicts, 5 timeouts were in neither `check`, and it also counts the 26 suspects. With the sentence as its oracle it passes: each violation
+since the upgrade had a failure of its own, none that both releases give was lost, and twins agreed.
+
 **Tests.** `OldDataFoldersTest.anOutcomeOfARoundThatTheFirstReleaseMayHaveOverlookedIsNoViolation` and `anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen`. They replace the test that was
 expected to fail, which demanded a verdict for a round that keeps the sentence. `StoredForms` now demands a suspect for the two such forms of 0.1.0, whose rounds last a century.
 

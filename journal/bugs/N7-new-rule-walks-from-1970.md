@@ -8,4 +8,4 @@ State: fixed
 
 **Fix.** `Checker.stopNs` takes a rule to its start in one step. In the reproduction, the new rules' alerts now take 0.5 to 0.6 s, as the old rule's do.
 
-**Test.** Only that run on real processes: steps take no time in the simulator. **Cost.** None known.
+**Test.** `TimelinessTest.aNewRuleTakesNoMoreTurnsToStartOnAShardWithManyRows`. Turns take no time in the simulator, so it counts tasks: about 9,500 without the fix. **Cost.** None known.

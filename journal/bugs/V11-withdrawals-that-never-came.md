@@ -22,4 +22,6 @@ State: partly fixed
 
 A version that has stopped has forgotten its gaps. So the late events of a source that it had waited for may withdraw a true violation of it.
 
-**Left.** The evidence does not show a drop whose effect had ended by the failure, nor a gap.
+**Left.** The evidence does not show a drop whose effect had ended by the failure, nor a gap. If a late event matters only in the history with that drop, the violation stands.
+`WithdrawalTest.aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded` is marked as expected to fail. Neither the row nor the violation remembers the drop by then. Two fixes were
+considered and not built. Finding the drop's own verdict means reading the log from the start of the key's life, for each late event. Distrusting all evidence after any drop on the shard would withdraw true violations.

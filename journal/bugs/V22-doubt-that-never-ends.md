@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause and fix.** Rounding an unknown value counted as an overflow, and an instance that has overflowed never times out. It no longer does.
 
-**Tests.** `DoubtLifetimeTest`.
+**Tests.** `DoubtLifetimeTest`, whose two tests of rounding fail without the fix.
 
 **Left.** Where a parent's event renews its children's timers, a hidden child is taken to be renewed for ever, though no such event has come. The rule's memory of gaps is
 one number, and this needs one for each parent. It was not tried. `doubtEndsWhereOnlyAParentsEventCouldHaveKeptAnInstanceAlive` is its known bug. A dismissal ends the doubt.

@@ -13,6 +13,6 @@ covered, though the blur ends with the gaps' memory and the case's doubt lasts l
 
 **Fix.** Where nothing was searched, anything may outlive the row. After a blur a parent's case goes only when it agrees with the rows.
 
-**Tests.** `DoubtLifetimeTest.aChildsDoubtOutlastsItsRowsTimer` and `aParentsDoubtOutlastsItsRow`.
+**Tests.** `DoubtLifetimeTest.aChildsDoubtOutlastsItsRowsTimer` and `aParentsDoubtOutlastsItsRow`. Both fail without the fix, apart from the case of an overflow that is announced in time.
 
 **Cost.** Such doubt is kept for as long as it is real.

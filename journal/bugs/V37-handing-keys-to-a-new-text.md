@@ -16,7 +16,7 @@ no timer is reset, since nothing is lost there. A further edit decides anew.
 
 A hidden state for forgotten children was considered. It changes the widths of rows while their rule runs.
 
-**Tests.** `RuleEditsTest`, from `aRunningHostIsStillWatched...` to `aTotalWithNoTimer...`.
+**Tests.** `RuleEditsTest`, from `aRunningHostIsStillWatched...` to `aTotalWithNoTimer...`. They fail without the fix. `aKeyGoesToALaterText...` fails only if a further edit does not decide anew.
 
 **Cost.** A host under `beat every ... from started`, and a busy child, stay under the old text, with its limit, until they end.
 

@@ -23,6 +23,7 @@ a later gap, which is a false violation once that gap proves empty. Presuming no
 that is seen while a source is silent.
 
 **Tests.** `DoubtLifetimeTest`: `aPastThatHasTimedOut...`, `doubtFromThePastOutlives...` and `whatOnlyAnOldDeclarationMisses...`.
-`RuleEditsTest.aTextWithACycleIsFinishedThoughItsPastWasAGap`.
+`RuleEditsTest.aTextWithACycleIsFinishedThoughItsPastWasAGap`, and for the gap that a feed makes, `ShardTest.anEventThatOnlyAnOldTextCannotRead...`. All fail without the fix,
+but for `doubtFromThePastOutlives...`, which guards against the first idea and fails without the mark.
 
 **Cost.** In a rule with a cycle that has had two gaps, a row that ends costs a look-up. No format changed.

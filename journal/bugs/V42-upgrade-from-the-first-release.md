@@ -16,4 +16,4 @@ snapshot moves those instances there. Under a raised limit each of their events 
 `OldDataFoldersTest.raisingALimitOfTheFirstReleaseHidesNoViolation` covers it. Taking the count for infinite would have left only suspects for ever, and a gap would have doubted every key.
 
 Release baf7057 counted on and left no sign. So in its snapshots of such a version, every instance that has reached the first limit is moved, unless it began after a later change of rules.
-The cost is needless suspects for those keys, if the limit is raised. `inspect` and evidence show the states `over` and `perhaps_over`. See also [N24](N24-upgrade-changes-a-meaning.md).
+A run on real nodes through all three releases gave the right verdicts; no stored folder covers that path. The cost is needless suspects for those keys, if the limit is raised. `inspect` and evidence show the states `over` and `perhaps_over`. See also [N24](N24-upgrade-changes-a-meaning.md).

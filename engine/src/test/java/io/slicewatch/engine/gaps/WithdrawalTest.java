@@ -11,6 +11,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -156,6 +157,29 @@ class WithdrawalTest extends Scenarios {
     trace.event(12, "a", Map.of("k", "k", "n", 0L)).event(13, "d", Map.of("k", "k"));
 
     assertThat(withdrawn("r")).containsExactly("k 13");
+  }
+
+  /** After the drop the late event leads to safety. Without it, both ways meet again at 3. */
+  @Test
+  @KnownBug("V11")
+  void aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event a(k: key) event b(k: key) event c(k: key) event x(k: key) event y(k: key)
+                rule r per k {
+                  state start { on a -> one  on x -> other }
+                  state one   { on b -> two }
+                  state other { on b -> two  on y -> done }
+                  state two   { on c fail "c" }
+                }
+                """));
+    Map<String, Object> key = Map.of("k", "k");
+    trace.event(0, "x", key).lost().event(1, "a", key).event(2, "y", key).arrivingAt(900);
+    trace.event(3, "b", key).event(400, "c", key);
+
+    assertThat(withdrawn("r")).containsExactly("k 400");
   }
 
   private List<String> withdrawn(String rule) {
