@@ -36,7 +36,7 @@ Both ends then hold whether or not the clock stopped, and cuts, outages and susp
 more round trip before a frame with events. All of a process's sources share it, so its ticks ask some 40 times a second at most.
 Where the two readings leave under 20 ms for a stop, we assume none and intersect them.
 
-Drift is allowed 1,250 parts in a million: 500 for each of two clocks, and some to spare. It is far
+Drift is allowed 1,250 parts in a million: 500 for each of two clocks, and the rest for leaning towards the wall clocks. It is far
 more than real clocks drift, and it is why an outage of over 13 minutes makes gaps of the events emitted during it.
 
 We did not share one offset between the processes of a host. Their intervals would still overlap, so it would save no race from being

@@ -74,26 +74,52 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
-  @Test
-  void wallClocksThatAreALittleAheadShortenNoTimer() {
+  /** The timer begins before cluster time leans towards them, just before, or while it does. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 58, 75, 140})
+  void wallClocksThatAreALittleAheadShortenNoTimer(int afterS) {
     Application shop = connect("order", "settle");
     setWallClocks(500);
-    run(5000);
-    settle(shop, order(shop) - 3 * MS);
+    run(afterS * 1000);
+    settle(shop, order(shop) - MS);
     assertNoFalseViolation();
   }
 
-  @Test
-  void wallClocksThatAreALittleBehindLengthenNoTimer() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 140})
+  void wallClocksThatAreALittleBehindLengthenNoTimer(int afterS) {
     applyRule("rule waits per id { expect no ping after order for 60s }");
     Application shop = connect("order", "settle", "ping");
     setWallClocks(-500);
-    run(5000);
+    run(afterS * 1000);
     long dueNs = order(shop);
     shop.emit("settle", Map.of("id", "k"));
     runUntil(dueNs + MS);
     shop.emit("ping", Map.of("id", "k"));
     assertNoFalseViolation();
+  }
+
+  @Test
+  @KnownBug("V13")
+  void norDoTheyShortenATimerOfTenMinutes() {
+    applyRule("rule patient per id { expect ping followed by settle within 10m }");
+    Application shop = connect("ping", "settle");
+    setWallClocks(500);
+    shop.emit("ping", Map.of("id", "k"));
+    settle(shop, world.trueTimeNs() + 599_990 * MS);
+    assertNoFalseViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-110, 110})
+  void afterAStepOfTheWallClocksDatesAndTimersAreConclusiveAgain(int stepMs) {
+    Application shop = connect("order", "lease");
+    setWallClocks(stepMs);
+    run(300_000);
+    shop.emit("lease", Map.of("id", "k", "ends_ms", 1L));
+    var _ = order(shop);
+    run(62_000);
+    assertThat(subscriber.verdicts()).hasSize(2).allMatch(Verdict::isViolation);
   }
 
   @Test

@@ -46,6 +46,7 @@ public final class ClockFollower {
       return;
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
+    clock.setLeanError(reading.leanErrorNs());
     clock.noteGuess(reading.guessedAtNs());
     clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapTrial}. It never moves towards the wall clocks, however slowly:
- * every timer that ran meanwhile would be wrong by as much. Their distance is the {@link
- * CalendarSkew}.
+ * jumped, there is a {@link LeapTrial}. No wall clock is believed: time has only a slow {@link Lean}
+ * towards their median.
  */
 public final class ClockKeeper {
   private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();
@@ -51,6 +50,7 @@ public final class ClockKeeper {
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
   private final LeapTrial trial;
+  private final Lean lean;
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
   private int upsets;
@@ -73,6 +73,7 @@ public final class ClockKeeper {
     this.upsets = clock.upsets();
     this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
+    this.lean = new Lean(nowNs);
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
   }
@@ -217,7 +218,8 @@ public final class ClockKeeper {
         probe.bootId(),
         probe.sentNs(),
         clock.nowNs() - slewingNs,
-        Math.max(errorNs, clock.errorNs() - slewingNs),
+        Math.max(errorNs, clock.ownErrorNs() - slewingNs),
+        lean.errorNs(),
         clock.calendarSkewNs(),
         clock.guessedAtNs());
   }
@@ -258,6 +260,11 @@ public final class ClockKeeper {
     forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
+    long leanNs = lean.tick(clock.calendarSkewNs(), nowNs);
+    clock.setLeanError(lean.errorNs());
+    if (leanNs != 0) {
+      clock.aimAt(clock.targetOffsetNs() + leanNs);
+    }
     if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }

@@ -117,7 +117,7 @@ public final class ClockMemory {
           witnessedNs != 0
               && sinceNs < ClockKeeper.LONGEST_REVIEW_NS
               && witnessedUpsets == clock.upsets();
-      long errorNs = clock.errorNs();
+      long errorNs = clock.ownErrorNs();
       long leastNs = witnessedNs + sinceNs - witnessedErrorNs - Protocol.driftNs(sinceNs);
       return new ClockVote(
           Basis.RUNNING,

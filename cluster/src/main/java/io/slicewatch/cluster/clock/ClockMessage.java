@@ -24,10 +24,11 @@ public sealed interface ClockMessage extends Message {
   /**
    * Answers a probe, whose first two fields it repeats.
    *
+   * @param leanErrorNs what stamps must add to their bounds for a {@link Lean}
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
    * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
    */
   record Reading(
-      long bootId, long sentNs, long clusterNs, long errorNs, long calendarSkewNs, long guessedAtNs)
+      long bootId, long sentNs, long clusterNs, long errorNs, long leanErrorNs, long calendarSkewNs, long guessedAtNs)
       implements ClockMessage {}
 }

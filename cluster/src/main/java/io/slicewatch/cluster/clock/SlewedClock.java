@@ -64,6 +64,7 @@ public final class SlewedClock implements ClusterClock {
   private boolean mayHaveStopped;
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
+  private volatile long leanErrorNs;
   private long guessedAtNs;
 
   /** Takes clocks that every thread may read. */
@@ -120,7 +121,12 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
-  public synchronized long errorNs() {
+  public long errorNs() {
+    return ownErrorNs() + leanErrorNs;
+  }
+
+  /** How far this clock may be from the leader's, which is all that other nodes need to know. */
+  synchronized long ownErrorNs() {
     long stoppedNs = stoppedNs();
     long offsetNs = offsetAt(look());
     return Math.max(highOffsetNs() + stoppedNs - offsetNs, offsetNs - lowOffsetNs() + disputeNs);
@@ -134,6 +140,10 @@ public final class SlewedClock implements ClusterClock {
   @Override
   public synchronized long steppedSinceNs(long momentNs) {
     return momentNs - steppedAtNs <= 0 ? steppedNs : 0;
+  }
+
+  void setLeanError(long errorNs) {
+    leanErrorNs = errorNs;
   }
 
   void setCalendarSkew(long skewNs) {

@@ -27,10 +27,10 @@ class SlewedClockTest {
   @Test
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
     clock.skipTo(2000 * MS, 0);
     clock.settleSkip();
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
   }
 
@@ -38,12 +38,12 @@ class SlewedClockTest {
   void aReadingThatWasHeldUpOneWayDoesNotMoveIt() {
     ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0), monotonicNs);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, 0), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
       follower.read(
-          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0), monotonicNs);
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, 0), monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);
   }
