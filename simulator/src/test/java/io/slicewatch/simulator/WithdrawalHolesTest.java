@@ -12,7 +12,6 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +42,13 @@ class WithdrawalHolesTest {
   }
 
   @Test
-  @KnownBug("V11")
   void theRuleIsRenamedBeforeTheNewcomerConnects() {
     editBeforeTheNewcomerConnects(RULE.replace("shipped", "renamed"));
+  }
+
+  @Test
+  void theRuleIsRemovedBeforeTheNewcomerConnects() {
+    editBeforeTheNewcomerConnects("rule other per id { expect order at most once }");
   }
 
   private void editBeforeTheNewcomerConnects(String edited) {
@@ -80,6 +83,25 @@ class WithdrawalHolesTest {
     run(30_000);
     assertThat(store.isWatched()).isTrue();
     assertNoViolationStands();
+  }
+
+  /** Another order is stamped late, and so has a large bound, long after the deadline. */
+  @Test
+  void suchABoundElsewhereWithdrawsNoViolationThatCameBeforeTheLateEvent() {
+    Application shop = connect("order");
+    Application store = startCutOff("ship");
+    shop.emit("order", KEY);
+    run(5400);
+    store.emit("ship", KEY);
+    run(3000);
+    shop.emit("order", KEY, world.trueTimeNs() + 900_000_000);
+    run(1500);
+
+    world.network().healAll();
+    run(30_000);
+    assertThat(store.isWatched()).isTrue();
+    assertThat(subscriber.violations()).isNotEmpty();
+    assertThat(subscriber.verdicts()).noneMatch(verdict -> verdict.withdraws() != null);
   }
 
   private void assertNoViolationStands() {

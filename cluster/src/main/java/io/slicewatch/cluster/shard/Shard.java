@@ -143,6 +143,7 @@ public final class Shard implements Actor {
   }
 
   private void report() {
+    home.services.sources().charge();
     ShardCopy twin = digests.takeBetterTwin();
     if (running != null && twin != null && home.map().isUp(twin.node())) {
       LOG.info("{} lacks other events than copy {} does, and takes its state", home, twin.id());

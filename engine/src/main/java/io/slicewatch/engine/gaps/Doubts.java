@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * left to do is to report what was held back.
  */
 public final class Doubts implements GapHooks {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
+  private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
 
@@ -66,6 +67,7 @@ public final class Doubts implements GapHooks {
   private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
+  private final Overhangs overhangs = new Overhangs();
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
@@ -130,6 +132,13 @@ public final class Doubts implements GapHooks {
   public void lost(Route route, EventBlock block, int event) {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
+    if (dropped.timeNs() >= rule.untilNs()) {
+      Stretch late = Drops.of(dropped);
+      if (isNewsToStopped(rule, Drops.span(dropped, late))) {
+        tellOfLate(dropped, late);
+      }
+      return;
+    }
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
@@ -161,23 +170,47 @@ public final class Doubts implements GapHooks {
     }
   }
 
+  /** A version that has stopped has forgotten which gaps it allowed for, but a newer may know. */
+  private boolean isNewsToStopped(RuleVersion rule, Stretch span) {
+    RuleVersion newest = engine.program().rulesNamed(rule.name()).getLast();
+    return span.gap().fromNs() < rule.untilNs()
+        && span.untilNs() >= rule.fromNs()
+        && !(newest.fromNs() <= span.gap().fromNs()
+            && newest.untilNs() > span.atNs()
+            && newest.rule().triggers().containsAll(rule.rule().triggers()));
+  }
+
   private void tellOfLate(Occasion.Event event, Stretch drop) {
     RuleVersion rule = event.route().rule();
     tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
   }
 
-  /** Verdicts keep no error bounds, so the worst that this shard has met since stands for them. */
+  @Override
+  public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
+    if (byNs > LateNews.OTHERS_ERROR_NS) {
+      overhangs.add(rule.name(), timeNs, Value.later(timeNs, byNs));
+    }
+  }
+
+  /**
+   * Verdicts keep no error bounds, so the worst that this shard has met since stands for those of
+   * their evidence. But a violation that is stamped before the news counts only if it may be later.
+   */
   private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
-    long sinceNs = Times.plus(span.gap().fromNs(), -Protocol.MAX_ERROR_NS);
-    lateNews.accept(
-        new LateNews(
-            rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
+    long fromNs = span.gap().fromNs();
+    long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
+    Stretch wide = LateNews.among(span, engine.races().worstErrorNs(sinceNs));
+    long firstNs = Math.max(wide.gap().fromNs(), overhangs.earliestStampNs(rule.name(), fromNs));
+    lateNews.accept(new LateNews(rule.name(), keys, wide, firstNs));
   }
 
   @Override
   public void notice(int index, GapNotice notice) {
     RuleVersion rule = engine.program().rule(index);
-    if (notice.atNs() < rule.fromNs() || notice.atNs() >= rule.untilNs()) {
+    if (notice.atNs() < rule.fromNs()) {
+      return;
+    } else if (notice.atNs() >= rule.untilNs()) {
+      tellStopped(rule, notice);
       return;
     }
     reach(rule, notice.atNs());
@@ -188,10 +221,46 @@ public final class Doubts implements GapHooks {
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
-      // A replaced text may read as a key what the events had as something else.
-      case GapNotice.Narrowed keys when tracker != null && keys.atNs() < rule.drainFromNs() ->
+      case GapNotice.Narrowed keys when tracker != null && hasKeysOfPosts(rule, keys.atNs()) ->
           tracker.narrow(keys);
       case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
+    }
+    if (notice instanceof Opened || notice instanceof Ended || notice instanceof Dismissed) {
+      watchOpenGaps(rule, notice.atNs());
+    }
+  }
+
+  private void watchOpenGaps(RuleVersion rule, long timeNs) {
+    Tracker tracker = find(rule.index());
+    if (tracker != null) {
+      tracker.watch(ledger.reaching(Value.later(timeNs, 1)), timeNs);
+    }
+  }
+
+  /** A replaced text may read as a key what later declarations have as something else. */
+  private boolean hasKeysOfPosts(RuleVersion rule, long timeNs) {
+    return timeNs < rule.drainFromNs()
+        || engine.program().history().stream()
+            .filter(applied -> applied.fromNs() >= rule.drainFromNs() && applied.fromNs() <= timeNs)
+            .allMatch(applied ->
+                rule.routes().stream()
+                    .map(route -> route.type().schema())
+                    .allMatch(own -> own.equals(applied.rules().events().get(own.name()))));
+  }
+
+  private void tellStopped(RuleVersion rule, GapNotice notice) {
+    Stretch news =
+        switch (notice) {
+          case Opened opened -> new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN);
+          case Stretch stretch -> stretch;
+          default -> null;
+        };
+    if (news != null && isNewsToStopped(rule, news)) {
+      Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
+      if (!Collections.disjoint(gap.types(), rule.eventNames())) {
+        Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
+        tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
+      }
     }
   }
 
@@ -247,6 +316,7 @@ public final class Doubts implements GapHooks {
       open(rule, new Stretch(fromNs, past, fromNs - 1));
     }
     ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
+    watchOpenGaps(rule, fromNs);
   }
 
   @Override
@@ -396,6 +466,7 @@ public final class Doubts implements GapHooks {
       out.writeVarint(rule);
       tracker.write(out);
     }
+    overhangs.write(out);
     return out.toArray();
   }
 
@@ -434,10 +505,22 @@ public final class Doubts implements GapHooks {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
-      if (format < FORMAT) {
+      watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
+      if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));
       }
+    }
+    if (format > FORMAT_WITHOUT_OVERHANGS) {
+      overhangs.read(in);
+    } else {
+      engine.program().rules().stream()
+          .filter(rule -> engine.cutNs(rule.index()) > Presumption.BEGINNING_NS)
+          .forEach(rule ->
+              overhangs.add(
+                  rule.name(),
+                  Presumption.BEGINNING_NS,
+                  Value.later(engine.cutNs(rule.index()), Protocol.MAX_ERROR_NS)));
     }
   }
 
