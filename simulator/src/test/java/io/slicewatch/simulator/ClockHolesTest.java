@@ -336,14 +336,29 @@ class ClockHolesTest {
         .matches(verdict -> verdict.isViolation() == (thenMs == 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000, 60, true", "-5000, 60, true", "-5000, 3, false", "-600000, 60, false"})
+  void aDateThatIsFarBeyondTheSkewIsStillAViolation(int wallMs, int expiredS, boolean isViolation) {
+    Application shop = connect("use");
+    setWallClocks(-200);
+    run(3000);
+    setWallClocks(wallMs);
+    run(1500);
+    shop.emit("use", Map.of("id", "k", "ends_s", world.trueTimeNs() / MS / 1000 - expiredS));
+    run(3000);
+    assertThat(subscriber.verdicts())
+        .singleElement()
+        .matches(verdict -> verdict.isViolation() == isViolation);
+  }
+
   @Test
   @KnownBug("V14")
-  void aDateThatIsFarBeyondTheSkewIsStillAViolation() {
-    Application shop = connect("use");
+  void andSoIsADeadlineThatIs() {
+    Application shop = connect("lease");
     setWallClocks(5000);
     run(3000);
-    shop.emit("use", Map.of("id", "k", "ends_s", 1L));
-    run(3000);
+    shop.emit("lease", Map.of("id", "k", "ends_ms", 1L));
+    run(20_000);
     assertThat(subscriber.violations()).hasSize(1);
   }
 

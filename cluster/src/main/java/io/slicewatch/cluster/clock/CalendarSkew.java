@@ -1,16 +1,21 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.ast.Dates;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * What follows when cluster time and the nodes' wall clocks disagree, as after a founding with
  * clocks that were wrong. Nothing can tell which is right, and cluster time cannot jump without
- * spoiling every duration. So violations of the rules that compare it with dates are only suspects.
+ * spoiling every duration. So violations of the rules that compare it with dates are only suspects,
+ * unless a {@link DateMargin} shows that the skew cannot explain them.
  */
 public final class CalendarSkew {
   /** Dates come from applications' wall clocks, which are taken to be good to about this much. */
@@ -33,11 +38,12 @@ public final class CalendarSkew {
 
   /** Returns a verdict as it may be reported, which depends on the lanes' logs alone. */
   public static Verdict judge(Verdict verdict, Program program, Skews skews) {
-    if (!skews.cover(verdict.timeNs())
+    long skewNs = skews.mostAtNs(verdict.timeNs());
+    if (skewNs == 0
         || !verdict.isViolation()
         || program.rulesNamed(verdict.rule().name()).stream()
             .filter(version -> version.key() == verdict.rule().version())
-            .noneMatch(version -> Dates.areReadBy(version.written()))) {
+            .noneMatch(version -> Dates.areReadBy(version.written()) && !isBeyond(skewNs, verdict, version.rule()))) {
       return verdict;
     }
     return new Verdict(
@@ -54,5 +60,12 @@ public final class CalendarSkew {
         true,
         null,
         0);
+  }
+
+  private static boolean isBeyond(long skewNs, Verdict verdict, Rule rule) {
+    long marginNs = Times.plus(skewNs, Protocol.MAX_ERROR_NS);
+    return !verdict.evidence().isEmpty()
+        && verdict.evidence().getLast() instanceof Evidence.Event event
+        && DateMargin.failsThroughout(rule, event, verdict.timeNs(), marginNs);
   }
 }

@@ -25,6 +25,7 @@ final class TimeDoubts {
   private long guessedAtNs;
 
   private long skewUntilNs;
+  private long loggedSkewNs;
 
   TimeDoubts(NodeServices services, Draft draft, SourceGaps gaps, boolean newLane) {
     this.services = services;
@@ -45,10 +46,12 @@ final class TimeDoubts {
       coverGuess(map, commonNs, nowNs);
     }
     guessedAtNs = atNs;
-    if (CalendarSkew.matters(services.clock().calendarSkewNs())
-        && skewUntilNs < nowNs + SKEW_AHEAD_NS / 2) {
+    long skewNs = services.clock().calendarSkewNs();
+    if (CalendarSkew.matters(skewNs)
+        && (skewUntilNs < nowNs + SKEW_AHEAD_NS / 2 || Math.abs(skewNs) > loggedSkewNs)) {
       skewUntilNs = Math.max(nowNs, commonNs) + SKEW_AHEAD_NS;
-      draft.gap(Skews.notice(commonNs + 1, skewUntilNs));
+      loggedSkewNs = Skews.roundedUpNs(skewNs);
+      draft.gap(Skews.notice(commonNs + 1, skewUntilNs, skewNs));
     }
   }
 

@@ -2,7 +2,12 @@ package io.slicewatch.rules.ast;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a rule reads dates: whether its verdicts would change if the time of every event
@@ -15,16 +20,66 @@ public final class Dates {
   private Dates() {}
 
   public static boolean areReadBy(Rule rule) {
-    List<Transition> lines =
-        rule.states().stream().flatMap(state -> state.transitions().stream()).toList();
+    Dates dates = of(rule);
+    return linesOf(rule).stream().anyMatch(dates::areReadIn) || dates.setDeadlineOf(rule);
+  }
+
+  /**
+   * Returns the comparisons through which alone the date bears on what an event does. Returns null
+   * if that event can change an instance, or if the date can.
+   */
+  public static @Nullable List<Expr.Binary> thatAloneDecide(Rule rule, String event) {
+    Dates dates = of(rule);
+    Set<String> writers = new HashSet<>();
+    linesOf(rule).stream()
+        .filter(line -> !line.assignments().isEmpty() || line.target() != Transition.STAY)
+        .forEach(line -> line.triggers().forEach(trigger -> writers.add(trigger.event())));
+    if (writers.contains(event) || dates.setDeadlineOf(rule)) {
+      return null;
+    }
+    List<Expr.Binary> comparisons = new ArrayList<>();
+    for (Transition line : linesOf(rule).stream().filter(dates::areReadIn).toList()) {
+      List<String> events = line.triggers().stream().map(Trigger::event).toList();
+      if (events.isEmpty() || !Collections.disjoint(events, writers)) {
+        return null;
+      } else if (events.contains(event) && line.guard() != null) {
+        line.guard()
+            .forEach(part -> {
+              if (part instanceof Expr.Binary binary
+                  && binary.type() != binary.left().type()
+                  && !binary.operator().isArithmetic()
+                  && dates.areReadAmong(binary::forEach)) {
+                comparisons.add(binary);
+              }
+            });
+      }
+    }
+    return comparisons;
+  }
+
+  private static Dates of(Rule rule) {
     Dates dates = new Dates();
-    dates.findInstants(lines);
+    dates.findInstants(linesOf(rule));
+    return dates;
+  }
+
+  private static List<Transition> linesOf(Rule rule) {
+    return rule.states().stream().flatMap(state -> state.transitions().stream()).toList();
+  }
+
+  private boolean areReadIn(Transition line) {
+    return areReadAmong(line::forEachExpr);
+  }
+
+  private boolean areReadAmong(Consumer<Consumer<Expr>> visit) {
     List<Expr> parts = new ArrayList<>();
-    lines.forEach(line -> line.forEachExpr(parts::add));
-    return parts.stream()
-            .anyMatch(part -> dates.comparesWithDate(part) || dates.scalesInstant(part))
-        || rule.states().stream()
-            .anyMatch(s -> s.deadline() instanceof Deadline.At at && dates.shift(at.timeNs()) != 1);
+    visit.accept(parts::add);
+    return parts.stream().anyMatch(part -> comparesWithDate(part) || scalesInstant(part));
+  }
+
+  private boolean setDeadlineOf(Rule rule) {
+    return rule.states().stream()
+        .anyMatch(s -> s.deadline() instanceof Deadline.At at && shift(at.timeNs()) != 1);
   }
 
   /** Whether a rule depends on the times of events at all, and not only on their order. */
@@ -50,8 +105,8 @@ public final class Dates {
     return expr instanceof Expr.Binary binary
         && binary.type() != binary.left().type()
         && shift(binary.left()) != shift(binary.right())
-        && !isUnsetMark(binary.left())
-        && !isUnsetMark(binary.right());
+        && !isUnsetMark(binary.left(), binary.right())
+        && !isUnsetMark(binary.right(), binary.left());
   }
 
   /** What {@code floor(time / 1d)} gives depends on where the days begin. */
@@ -67,8 +122,10 @@ public final class Dates {
   }
 
   /** A variable's first value, such as 0, stands for "never" and not for a date. */
-  private static boolean isUnsetMark(Expr expr) {
-    return expr instanceof Expr.IntLiteral literal && literal.value() <= 0;
+  private static boolean isUnsetMark(Expr expr, Expr comparedWith) {
+    return expr instanceof Expr.IntLiteral literal
+        && literal.value() <= 0
+        && comparedWith instanceof Expr.VariableRef;
   }
 
   /** Returns how many times over a value moves when every event's time does. */
