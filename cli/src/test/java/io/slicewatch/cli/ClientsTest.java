@@ -143,6 +143,30 @@ class ClientsTest {
         .hasMessage("this is not a batch of a relayed log");
   }
 
+  @Test
+  @Order(9)
+  void anAgentsLogIsListedWithItsEventsAndNotItsBytes() throws IOException {
+    ClusterOption option = new ClusterOption();
+    option.cluster = cluster.endpoints().getFirst();
+    Nodes nodes = RelayCalls.of(option);
+    RelayedLog log = new RelayedLog("belfry", 1, List.of("ring"), null, 0, "a-host", null);
+    byte[] json = "{\"@event\":\"ring\",\"bell\":\"counted\"}".getBytes(UTF_8);
+    RelayBatch.Entry entry = new RelayBatch.Entry(nodes.time().timeNs() + 500_000_000, json);
+    var _ =
+        nodes.relay(
+            new RelayBatch(
+                new RelayBatch.Header(log, 0, 500, 0, 0, 0, List.of(), false),
+                List.of(entry, entry)));
+
+    assertThat(client.call("GET", "/v1/sources", null).path("sources"))
+        .filteredOn(source -> source.path("name").asText().equals("belfry"))
+        .extracting(source -> source.path("events").asInt())
+        .containsExactly(2);
+    var _ =
+        nodes.relay(
+            new RelayBatch(new RelayBatch.Header(log, 500, 500, 0, 0, 0, List.of(), true), List.of()));
+  }
+
   private static RelayBatch ringing(long from, long timeNs, String bell) {
     RelayedLog log =
         new RelayedLog("tower", 1, List.of("ring"), TraceOptions.DEFAULT, 0, null, null);

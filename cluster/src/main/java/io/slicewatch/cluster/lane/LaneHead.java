@@ -52,6 +52,7 @@ record LaneHead(
       int declarations,
       long first,
       long next,
+      long taken,
       long refused,
       long lastNs,
       long postedPromiseNs,

@@ -349,6 +349,7 @@ final class LaneState implements RecordSink {
       case Note.Wrote wrote -> {
         Source source = source(wrote.ref());
         source.nextSequence = wrote.nextSequence();
+        source.taken += wrote.taken();
         source.refused += wrote.refused();
         source.lastNs = wrote.lastNs();
         source.settledNs = wrote.settledNs();
@@ -450,6 +451,7 @@ final class LaneState implements RecordSink {
               Objects.requireNonNull(indexes.get(s.declarations)),
               s.firstSequence,
               s.nextSequence,
+              s.taken,
               s.refused,
               s.lastNs,
               s.postedPromiseNs,
@@ -522,6 +524,7 @@ final class LaneState implements RecordSink {
       source.bookmark = s.bookmark();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
+      source.taken = s.taken();
       source.refused = s.refused();
       source.lastNs = s.lastNs();
       source.postedPromiseNs = s.postedPromiseNs();

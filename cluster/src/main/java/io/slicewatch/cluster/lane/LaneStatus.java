@@ -148,13 +148,19 @@ public record LaneStatus(
                 source.connections > 0,
                 source.promiseNs,
                 watch.silentForNs(source),
-                source.nextSequence,
+                recordsOf(source),
                 source.refused,
                 source.gapId));
       }
     }
     found.sort(Comparator.comparingLong(SourceStatus::promiseNs));
     return all ? found : shorten(found);
+  }
+
+  /** Only an agent's logs are posted with a host, and their positions count bytes. */
+  private static long recordsOf(Source source) {
+    boolean isAgents = source.ref() < 0 && !source.info.host().equals(Posts.HOST);
+    return isAgents ? source.taken + source.refused : source.nextSequence;
   }
 
   /** Past the limit, a source is kept if it is the first with one of its types in its state. */

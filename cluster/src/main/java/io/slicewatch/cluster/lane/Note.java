@@ -101,10 +101,11 @@ sealed interface Note {
   /**
    * How far a source that posts has got.
    *
+   * @param taken how many more of its events were accepted
    * @param refused how many more of its events have become gaps
    * @param settledNs see {@link Source#settledNs}
    */
-  record Wrote(int ref, long nextSequence, long refused, long lastNs, long settledNs)
+  record Wrote(int ref, long nextSequence, long taken, long refused, long lastNs, long settledNs)
       implements Note {}
 
   /**

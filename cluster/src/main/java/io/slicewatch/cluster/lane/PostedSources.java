@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,10 +171,11 @@ final class PostedSources {
     if (nextSequence <= source.nextSequence) {
       return;
     }
-    draft.note(
-        new Note.Wrote(source.ref(), nextSequence, writer.refused().size(), lastNs, settledNs));
-    watch.heard(source);
     Declarations types = writer.types();
+    long taken = types == null ? 0 : LongStream.of(types.taken).sum();
+    draft.note(
+        new Note.Wrote(source.ref(), nextSequence, taken, writer.refused().size(), lastNs, settledNs));
+    watch.heard(source);
     for (int i = 0; types != null && i < types.taken.length; i++) {
       if (draft.state().firstUseNs().containsKey(types.names.get(i))) {
         acceptedByType.merge(types.names.get(i), types.taken[i], Long::sum);
@@ -188,7 +190,7 @@ final class PostedSources {
       long settledNs = Math.max(own.promiseNs(), nowNs + Protocol.MAX_AHEAD_NS);
       registry.close(source, Request.Ending.CLEAN);
       draft.note(new Note.Standing(source.ref(), Note.Phase.RETIRED, 0, nowNs));
-      draft.note(new Note.Wrote(source.ref(), source.nextSequence, 0, source.lastNs, settledNs));
+      draft.note(new Note.Wrote(source.ref(), source.nextSequence, 0, 0, source.lastNs, settledNs));
       return;
     }
     // Without a bound, an event that is lifted past the source's last one truly is that late.

@@ -123,7 +123,7 @@ final class Registry {
     }
     long next = receipt.nextSequence();
     draft.note(new Note.Opened(ref, info.encode(), visit, receipt.firstSequence(), next, 0));
-    draft.note(new Note.Wrote(ref, next, receipt.hadRefusals() ? 1 : 0, 0, receipt.settledNs()));
+    draft.note(new Note.Wrote(ref, next, 0, receipt.hadRefusals() ? 1 : 0, 0, receipt.settledNs()));
     draft.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, 0));
     state.source(ref).promiseNs = termStartNs;
     return state.source(ref);

@@ -19,6 +19,10 @@ final class Source {
   Declarations declarations;
   long firstSequence;
   long nextSequence;
+
+  /** How many posted events were accepted. */
+  long taken;
+
   long refused;
   long lastNs;
   long postedPromiseNs;
