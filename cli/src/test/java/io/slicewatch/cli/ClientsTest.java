@@ -164,7 +164,8 @@ class ClientsTest {
         .containsExactly(2);
     var _ =
         nodes.relay(
-            new RelayBatch(new RelayBatch.Header(log, 500, 500, 0, 0, 0, List.of(), true), List.of()));
+            new RelayBatch(
+                new RelayBatch.Header(log, 500, 500, 0, 0, 0, List.of(), true), List.of()));
   }
 
   private static RelayBatch ringing(long from, long timeNs, String bell) {

@@ -43,7 +43,8 @@ public final class CalendarSkew {
         || !verdict.isViolation()
         || program.rulesNamed(verdict.rule().name()).stream()
             .filter(version -> version.key() == verdict.rule().version())
-            .noneMatch(version -> Dates.areReadBy(version.written()) && !isBeyond(skewNs, verdict, version.rule()))) {
+            .noneMatch(version ->
+                Dates.areReadBy(version.written()) && !isBeyond(skewNs, verdict, version.rule()))) {
       return verdict;
     }
     return new Verdict(

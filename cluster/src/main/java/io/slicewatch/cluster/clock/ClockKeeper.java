@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapTrial}. No wall clock is believed: time has only a slow {@link Lean}
- * towards their median.
+ * jumped, there is a {@link LeapTrial}. No wall clock is believed: time has only a slow {@link
+ * Lean} towards their median.
  */
 public final class ClockKeeper {
   private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();

@@ -29,6 +29,12 @@ public sealed interface ClockMessage extends Message {
    * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
    */
   record Reading(
-      long bootId, long sentNs, long clusterNs, long errorNs, long leanErrorNs, long calendarSkewNs, long guessedAtNs)
+      long bootId,
+      long sentNs,
+      long clusterNs,
+      long errorNs,
+      long leanErrorNs,
+      long calendarSkewNs,
+      long guessedAtNs)
       implements ClockMessage {}
 }

@@ -174,7 +174,8 @@ final class PostedSources {
     Declarations types = writer.types();
     long taken = types == null ? 0 : LongStream.of(types.taken).sum();
     draft.note(
-        new Note.Wrote(source.ref(), nextSequence, taken, writer.refused().size(), lastNs, settledNs));
+        new Note.Wrote(
+            source.ref(), nextSequence, taken, writer.refused().size(), lastNs, settledNs));
     watch.heard(source);
     for (int i = 0; types != null && i < types.taken.length; i++) {
       if (draft.state().firstUseNs().containsKey(types.names.get(i))) {

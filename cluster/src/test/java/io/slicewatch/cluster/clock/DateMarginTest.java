@@ -34,7 +34,9 @@ class DateMarginTest {
   void theViolationStandsOnlyIfNoDateInTheMarginChangesAnything(boolean stands, String lines) {
     String text =
         "event use(id: key, far: int, near: int) event grant(id: key, far: int)"
-            + " rule r per id { var due: int = 0 state start { " + lines + " } }";
+            + " rule r per id { var due: int = 0 state start { "
+            + lines
+            + " } }";
     Rule rule = RuleSet.compile(text).rules().getFirst();
     Map<String, String> fields = Map.of("id", "k", "far", "900", "near", "995");
     Evidence.Event use = new Evidence.Event("use", "", 0, "start", "start", fields, "");

@@ -43,7 +43,8 @@ class SlewedClockTest {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
       follower.read(
-          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, 0), monotonicNs);
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, 0),
+          monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);
   }

@@ -54,7 +54,10 @@ public final class Skews {
     }
     TreeMap<Long, Long> untilByFromNs =
         stretchesBySize.computeIfAbsent(stretch.gapId(), _ -> new TreeMap<>());
-    long fromNs = cover(untilByFromNs, stretch.atNs()) ? untilByFromNs.floorKey(stretch.atNs()) : stretch.atNs();
+    long fromNs =
+        cover(untilByFromNs, stretch.atNs())
+            ? untilByFromNs.floorKey(stretch.atNs())
+            : stretch.atNs();
     Map<Long, Long> joined = untilByFromNs.subMap(fromNs, true, stretch.untilNs(), true);
     long untilNs = joined.values().stream().reduce(stretch.untilNs(), Math::max);
     joined.clear();
