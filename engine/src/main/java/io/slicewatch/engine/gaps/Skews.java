@@ -4,6 +4,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -42,7 +43,7 @@ public final class Skews {
     return -1L >>> size;
   }
 
-  private static boolean cover(TreeMap<Long, Long> untilByFromNs, long timeNs) {
+  private static boolean cover(NavigableMap<Long, Long> untilByFromNs, long timeNs) {
     Map.Entry<Long, Long> last = untilByFromNs.floorEntry(timeNs);
     return last != null && last.getValue() >= timeNs;
   }
