@@ -80,7 +80,7 @@ class ClockHolesTest {
   void wallClocksThatAreALittleAheadShortenNoTimer(int afterS) {
     Application shop = connect("order", "settle");
     setWallClocks(500);
-    run(afterS * 1000);
+    run(1000 * afterS);
     settle(shop, order(shop) - MS);
     assertNoFalseViolation();
   }
@@ -91,7 +91,7 @@ class ClockHolesTest {
     applyRule("rule waits per id { expect no ping after order for 60s }");
     Application shop = connect("order", "settle", "ping");
     setWallClocks(-500);
-    run(afterS * 1000);
+    run(1000 * afterS);
     long dueNs = order(shop);
     shop.emit("settle", Map.of("id", "k"));
     runUntil(dueNs + MS);

@@ -16,7 +16,7 @@ class LeanTest {
     long[] errorsNs = new long[skewsNs.length];
     skewsNs[0] = stepMs * MS;
     for (int second = 1; second < skewsNs.length; second++) {
-      skewsNs[second] = skewsNs[second - 1] + lean.tick(skewsNs[second - 1], second * 1000 * MS);
+      skewsNs[second] = skewsNs[second - 1] + lean.tick(skewsNs[second - 1], second * 1000L * MS);
       errorsNs[second] = lean.errorNs();
       int began = Math.max(0, second - 60);
       assertThat(Math.abs(skewsNs[second] - skewsNs[began])).isLessThanOrEqualTo(errorsNs[began]);
@@ -31,7 +31,7 @@ class LeanTest {
   void aSkewThatIsHarmlessOrHopelessIsLeft(int skewMs) {
     Lean lean = new Lean(0);
     for (int second = 1; second < 600; second++) {
-      assertThat(lean.tick(skewMs * MS, second * 1000 * MS)).isZero();
+      assertThat(lean.tick(skewMs * MS, second * 1000L * MS)).isZero();
       assertThat(lean.errorNs()).isZero();
     }
   }
