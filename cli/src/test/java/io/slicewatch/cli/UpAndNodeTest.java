@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.time.Duration;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -243,6 +244,30 @@ class UpAndNodeTest {
     assertRefused(slicewatch(elsewhere), "has replaced this one");
     stop();
     assertRefused(slicewatch(elsewhere), "has replaced this one");
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops() throws Exception {
+    int port = LocalCluster.freePorts(3);
+    String first = "127.0.0.1:" + port;
+    ClusterClient client = new ClusterClient(List.of(first), null);
+    startNode("first", port, "--init");
+    startNode("second", port + 1, "--join=" + first);
+    awaitMembers(client, first, 2);
+    Process old = startNode("old", port + 2, "--join=" + first);
+    awaitMembers(client, first, 3);
+    old.destroyForcibly().onExit().join();
+    Process successor = startNode("successor", port + 2, "--join=" + first);
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
+    awaitMembers(client, first, 3);
+
+    Process returned = startNode("old", port + 2, "--bind=127.0.0.2");
+
+    assertThat(returned.waitFor(Duration.ofSeconds(90))).isTrue();
+    assertThat(returned.exitValue()).isEqualTo(3);
+    assertThat(successor.isAlive()).isTrue();
+    awaitMembers(client, first, 3);
   }
 
   private Process startNode(String name, int port, String entry) throws IOException {

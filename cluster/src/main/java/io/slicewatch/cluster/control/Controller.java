@@ -64,7 +64,7 @@ public final class Controller implements Actor, Consensus.Listener {
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
       case Request.Vouch word -> {
-        consensus.vouch();
+        consensus.vouch(word.restored());
         Stream.of(from, Address.agent(context.self().node()))
             .distinct()
             .forEach(agent -> context.send(agent, new ControlMessage.Vouched(word)));

@@ -158,11 +158,13 @@ final class Leader {
       context.send(from, new ControlMessage.Replaced(heartbeat.node().bootId(), member.endpoint()));
       return;
     }
-    if (member != null) {
+    ControlMessage.Echo echo = heartbeat.echo();
+    boolean echoes = echo != null && echo.token() == token;
+    // A replaced machine may still call itself by its successor's address, but gets no answer there.
+    if (member != null && (echoes || !member.hasOtherFolderThan(heartbeat.node()))) {
       liveness.heard(member.id(), nowNs);
       consensus.heardFrom(member.id());
-      ControlMessage.Echo echo = heartbeat.echo();
-      if (echo != null && echo.token() == token) {
+      if (echo != null && echoes) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
         keeper.count(member.id(), heartbeat.clock(), trip, feed.map());
       }

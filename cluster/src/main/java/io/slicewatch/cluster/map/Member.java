@@ -54,10 +54,11 @@ public record Member(
    * A new folder takes a member's ID only at its address, and a member moves only with its folder.
    */
   public boolean hasReplaced(Member other) {
-    return folderId != 0
-        && other.folderId != 0
-        && folderId != other.folderId
-        && !endpoint.equals(other.endpoint);
+    return hasOtherFolderThan(other) && !endpoint.equals(other.endpoint);
+  }
+
+  public boolean hasOtherFolderThan(Member other) {
+    return folderId != 0 && other.folderId != 0 && folderId != other.folderId;
   }
 
   public Member withMachine(String name) {

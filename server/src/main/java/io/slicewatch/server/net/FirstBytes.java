@@ -183,13 +183,17 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       return;
     }
     PeerHello hello = PeerHello.read(received);
-    if (hello != null && guard == null && LocalUser.atOtherEndOf(channel) != LocalUser.TRUSTED) {
+    if (hello == null) {
+      return;
+    }
+    Peers.Claim claim = services.peers().judge(hello);
+    if (guard == null && LocalUser.atOtherEndOf(channel) != LocalUser.TRUSTED) {
       services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (hello != null && services.peers().isSecondProcess(hello)) {
+    } else if (claim != Peers.Claim.UNOPPOSED) {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
-      refuse(channel, Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN}));
-    } else if (hello != null) {
+      refuse(channel, claim == Peers.Claim.SECOND ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN}) : Unpooled.EMPTY_BUFFER);
+    } else {
       seats.reserve(channel);
       IoLoop loop = services.peers().admit(hello);
       if (loop == null) {

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param to negative for whichever node is there
  * @param branch of the sender's map
+ * @param folder the ID of the sender's data folder, or 0 if it does not say
  * @param endpoint the sender's, for a receiver that has not heard of it yet
  */
-record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic, String endpoint) {
+record PeerHello(long clusterId, long branch, long folder, int from, int to, Traffic traffic, String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535704;
 
@@ -26,17 +27,24 @@ record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic,
   /** The only answer that a hello can get: another process has the sender's ID. */
   static final byte ID_IS_TAKEN = (byte) 0x8C;
 
-  private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + 1;
+  private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
 
   PeerHello with(long newBranch, int newTo) {
-    return new PeerHello(clusterId, newBranch, from, newTo, traffic, endpoint);
+    return new PeerHello(clusterId, newBranch, folder, from, newTo, traffic, endpoint);
+  }
+
+  /** Whether this cannot be the process with some folder and address, nor a later one of those. */
+  boolean isOtherThan(long otherFolder, String otherEndpoint) {
+    return !endpoint.equals(otherEndpoint)
+        || (folder != otherFolder && folder != 0 && otherFolder != 0);
   }
 
   ByteBuf encode() {
     ByteBuf body = Unpooled.buffer();
     body.writeLong(clusterId)
         .writeLong(branch)
+        .writeLong(folder)
         .writeInt(from)
         .writeInt(to)
         .writeByte(traffic.ordinal());
@@ -69,6 +77,7 @@ record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic,
       throw new IllegalArgumentException("a peer's hello is damaged");
     }
     return new PeerHello(
+        body.readLong(),
         body.readLong(),
         body.readLong(),
         body.readInt(),

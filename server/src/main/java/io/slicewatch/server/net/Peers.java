@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
@@ -35,17 +36,26 @@ public final class Peers implements AutoCloseable {
   public record Counts(
       long sentBytes, long receivedBytes, long droppedMessages, long queuedBytes) {}
 
+  /** What becomes of a hello's claim to its ID. */
+  enum Claim {
+    UNOPPOSED,
+    /** It is refused, and its process must stop. */
+    SECOND,
+    /** It is refused, and may try again. */
+    FOREIGN
+  }
+
   private record LinkId(int node, Traffic traffic) {}
 
   /** A link that another process has opened to this one. */
   private static final class Incoming {
     final Channel channel;
-    final String endpoint;
+    final PeerHello hello;
     volatile long heardNs = System.nanoTime();
 
-    Incoming(Channel channel, String endpoint) {
+    Incoming(Channel channel, PeerHello hello) {
       this.channel = channel;
-      this.endpoint = endpoint;
+      this.hello = hello;
     }
 
     boolean isLive() {
@@ -78,6 +88,7 @@ public final class Peers implements AutoCloseable {
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
   private final Map<Integer, String> told = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> folders = new ConcurrentHashMap<>();
   private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
@@ -179,21 +190,41 @@ public final class Peers implements AutoCloseable {
     return guard;
   }
 
+  /** Learns which folder each member has, by the newest map. */
+  public void setFolders(List<Member> members) {
+    members.forEach(member -> folders.put(member.id(), member.folderId()));
+  }
+
   /**
-   * Whether a hello comes from a second process with the ID of one that is being heard, as when a
-   * machine returns after another has taken its place.
+   * Decides about a hello with the ID of another process that is being heard, as when a machine
+   * returns after another has taken its place.
+   *
+   * <p>Two branches of the map may each have given out an ID. So this node prefers the process on
+   * its own branch, and tells no other to stop.
    */
-  boolean isSecondProcess(PeerHello hello) {
-    return hello.clusterId() == clusterId
-        && (hello.from() == self.id()
-            ? !hello.endpoint().equals(self.endpoint())
-            : othersWithIdOf(hello).anyMatch(Incoming::isLive));
+  Claim judge(PeerHello hello) {
+    if (hello.clusterId() != clusterId) {
+      return Claim.UNOPPOSED;
+    }
+    boolean isOpposed =
+        hello.from() == self.id()
+            ? hello.isOtherThan(self.folderId(), self.endpoint())
+            : othersWithIdOf(hello)
+                .filter(Incoming::isLive)
+                .map(link -> link.hello)
+                .filter(other -> other.branch() == branch)
+                .anyMatch(other -> hasListedFolder(other) || !hasListedFolder(hello));
+    return !isOpposed ? Claim.UNOPPOSED : hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
+  }
+
+  private boolean hasListedFolder(PeerHello hello) {
+    return Objects.equals(folders.get(hello.from()), hello.folder());
   }
 
   private Stream<Incoming> othersWithIdOf(PeerHello hello) {
     return Stream.of(Traffic.values())
         .map(traffic -> incoming.get(new LinkId(hello.from(), traffic)))
-        .filter(link -> link != null && !link.endpoint.equals(hello.endpoint()));
+        .filter(link -> link != null && link.hello.isOtherThan(hello.folder(), hello.endpoint()));
   }
 
   /** Another node has found this one to be such a second process. */
@@ -224,7 +255,7 @@ public final class Peers implements AutoCloseable {
     PeerHello hello = greeting.with(greeting.branch(), self.id());
     // A node may call this one both by its ID and by its address alone.
     int caller = greeting.to() < 0 ? -1 - hello.from() : hello.from();
-    Incoming link = new Incoming(channel, hello.endpoint());
+    Incoming link = new Incoming(channel, hello);
     Incoming before = incoming.put(new LinkId(caller, hello.traffic()), link);
     if (before != null) {
       Sockets.abort(before.channel);
@@ -284,7 +315,7 @@ public final class Peers implements AutoCloseable {
 
   private PeerLink newLink(LinkId id) {
     return new PeerLink(
-        new PeerHello(clusterId, branch, self.id(), id.node(), id.traffic(), self.endpoint()),
+        new PeerHello(clusterId, branch, self.folderId(), self.id(), id.node(), id.traffic(), self.endpoint()),
         this,
         loopFor(id));
   }

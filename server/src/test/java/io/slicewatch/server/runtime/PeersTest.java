@@ -1,5 +1,7 @@
 package io.slicewatch.server.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -190,6 +192,32 @@ class PeersTest {
         assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(moved, Duration.ofMillis(200))))
             .isTrue();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoBranchesNodesWithOneIdNeitherIsStoppedAndTheOwnIsHeard(boolean isOwnFirst)
+      throws Exception {
+    try (TestNode echo = node(CLUSTER, 1, 0, null);
+        TestNode own = node(CLUSTER, 0, 0, null);
+        TestNode foreign = new TestNode(folder.resolve("other"), CLUSTER, 0, 0, null, List.of())) {
+      foreign.runtime.peers().setBranch(9);
+      foreign.runtime.peers().setEndpoints(Map.of(1, echo.endpoint()));
+      connect(own, echo);
+      echo.spawnEcho(Address.agent(1), _ -> {});
+      Publish call = new Publish(0, new byte[1]);
+      TestNode first = isOwnFirst ? own : foreign;
+      assertThat(first.runtime.ask(Address.agent(1), call, TestNode.PATIENCE).join()).isNotNull();
+
+      for (int i = 0; i < 5; i++) {
+        assertThat(IntStream.range(0, 50).anyMatch(_ -> answers(own, Duration.ofMillis(200))))
+            .isTrue();
+        var _ = foreign.runtime.ask(Address.agent(1), call, Duration.ofMillis(200)).exceptionally(_ -> call).join();
+      }
+
+      assertThat(own.failures).isEmpty();
+      assertThat(foreign.failures).isEmpty();
     }
   }
 

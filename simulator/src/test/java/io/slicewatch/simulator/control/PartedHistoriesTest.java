@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.control;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -103,6 +104,54 @@ class PartedHistoriesTest {
       assertThat(reasons(rig, 0)).singleElement().asString().contains("second controller");
       assertThat(reasons(rig, 2)).anyMatch(reason -> reason.startsWith("node 0 runs, but"));
       rig.set(2, "later");
+    }
+  }
+
+  @Test
+  void aVoterThatReturnsDoesNotUndoWhatFollowedAVouchForRestoredDisks() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      List<FakeDisk.Image> backups =
+          Stream.of(0, 1, 2).map(node -> rig.host(node).disk().image()).toList();
+      for (int node : List.of(0, 1, 2, 0, 1, 2)) {
+        rig.restartWith(node, rig.host(node).disk().image());
+        rig.run(10);
+      }
+      List.of(0, 1, 2).forEach(node -> rig.host(node).losePower());
+      List.of(1, 2).forEach(node -> rig.restartWith(node, backups.get(node)));
+      rig.run(5);
+      List.of(1, 2).forEach(node -> rig.ask(1, new Request.Vouch(node, true)));
+      rig.run(10);
+      rig.set(1, "after the vouch");
+
+      rig.boot(0);
+      rig.run(20);
+
+      assertThat(rig.map(1).settings().values()).containsKey("after the vouch");
+      assertThat(reasons(rig, 1)).anyMatch(reason -> reason.startsWith("node 0 runs, but"));
+      rig.restartWith(0, withoutMapAndShards(rig.host(0).disk().image()));
+      rig.await("one cluster", 30, rig::allReady);
+      assertThat(rig.map(0).settings().values()).containsKey("after the vouch");
+    }
+  }
+
+  @Test
+  void aVoterThatKnowsNoMoreFollowsSuchAVouch() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      FakeDisk.Image backup = rig.host(1).disk().image();
+      rig.set(0, "after the backup");
+      rig.run(1);
+      rig.host(0).losePower();
+      rig.restartWith(1, backup);
+      rig.run(5);
+      assertThat(rig.ask(2, new Request.Vouch(1, true))).isInstanceOf(Reply.Done.class);
+      rig.run(10);
+
+      rig.boot(0);
+
+      rig.await("all run", 15, rig::allReady);
+      assertThat(rig.map(0).settings().values()).containsKey("after the backup");
     }
   }
 

@@ -87,6 +87,8 @@ public final class Consensus {
   private boolean loaded;
   private boolean leading;
   private boolean vouched;
+  private boolean restored;
+  private boolean givingUp;
 
   public Consensus(Context context, long bootId, Listener listener) {
     this.context = context;
@@ -220,9 +222,10 @@ public final class Consensus {
     learned.keep(committed);
   }
 
-  /** Takes an operator's word that this node's disk is not an old copy. */
-  public void vouch() {
+  /** Takes an operator's word that this node's disk is not an old copy, or else is a restored one. */
+  public void vouch(boolean asRestored) {
     vouched = group == null;
+    restored = vouched && asRestored;
   }
 
   /** Finds out why there is no leader. */
@@ -350,7 +353,14 @@ public final class Consensus {
   private void considerRecovery() {
     boolean restartedAlone = voters().size() == 1 && ledger.generation() > 0;
     if (!restartedAlone || context.monotonicNs() - startedNs >= LONE_VOTER_LISTENS_NS) {
-      recovery.consider();
+      recovery.consider(this::giveUp);
+    }
+  }
+
+  private void giveUp(List<Integer> missing) {
+    if (!givingUp) {
+      givingUp = true;
+      override(missing, _ -> givingUp = false);
     }
   }
 
@@ -391,6 +401,7 @@ public final class Consensus {
     if (map.generation() >= promised && map.control().seats().contains(self)) {
       LOG.info("controller generation {} has voters {}", map.generation(), map.voters());
       vouched = false;
+      restored = false;
       group = new RaftGroup(context, ledger, self, new GroupListener());
       group.start();
     }
@@ -450,7 +461,8 @@ public final class Consensus {
         group != null,
         leader() != NOBODY,
         ledger.isStalled(),
-        vouched);
+        vouched,
+        restored);
   }
 
   private final class GroupListener implements RaftGroup.Listener {

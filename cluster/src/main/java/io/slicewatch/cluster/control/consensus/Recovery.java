@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.consensus;
 
+import java.util.function.Consumer;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * processes that answered. This is Paxos's first phase with a stricter quorum. Every committed
  * entry is on a majority of disks, but any disk may be old, so it needs an answer from
  * <em>every</em> voter, or from a majority that have not restarted or that an operator vouches for.
+ *
+ * <p>A disk that is vouched for as restored may lack what a missing voter knows. Going on from it
+ * is therefore an override.
  *
  * <p>Each of two voters has every committed entry, so one that has not restarted lacks only proof
  * that the other will not go on without it. The standby gives that, as it did while it was a voter.
@@ -87,8 +91,12 @@ final class Recovery {
     return all;
   }
 
-  /** Begins an attempt if one is needed, would be safe, and is this node's to make. */
-  void consider() {
+  /**
+   * Begins an attempt if one is needed, would be safe, and is this node's to make.
+   *
+   * @param giveUp is asked instead to override some voters, if only that can go on without them
+   */
+  void consider(Consumer<List<Integer>> giveUp) {
     if (attempt != null && context.monotonicNs() - attempt.startedNs < ATTEMPT_NS) {
       return;
     }
@@ -103,7 +111,12 @@ final class Recovery {
       Standing newest = Standing.newest(voters);
       boolean needed = !canElect(newest, all) || needsUnseatedNode(newest, all);
       if (newest.node() == own.node() && needed && enough(newest, all)) {
-        seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, null);
+        Impasse impasse = Impasse.of(all);
+        if (impasse.needsOperator() && voters.stream().anyMatch(Standing::restored)) {
+          giveUp.accept(impasse.missing());
+        } else {
+          seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, null);
+        }
       }
     }
   }

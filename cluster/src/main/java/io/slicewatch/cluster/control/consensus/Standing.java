@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param promised it takes part in no generation below this
  * @param running whether it takes part in its generation
  * @param stalled whether its disk has not synced for seconds, so that it counts towards no commit
- * @param vouched whether an operator has declared that its disk is not an old copy
+ * @param vouched whether an operator has declared that its disk is not an old copy, or is to
+ *     count although it may be one
+ * @param restored whether it was the latter
  */
 public record Standing(
     Seat process,
@@ -38,7 +40,8 @@ public record Standing(
     boolean running,
     boolean hearsLeader,
     boolean stalled,
-    boolean vouched) {
+    boolean vouched,
+    boolean restored) {
 
   private static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::generation)
