@@ -193,13 +193,17 @@ public final class SlewedClock implements ClusterClock {
     return wallAheadWhenSetNs;
   }
 
-  /** Steps over a suspension, unless other nodes have already put the clock right. */
-  synchronized void skipTo(long offsetNs) {
+  /**
+   * Steps over a suspension, unless other nodes have already put the clock right.
+   *
+   * @param moreNs how much longer the suspension may have been
+   */
+  synchronized void skipTo(long offsetNs, long moreNs) {
     long behindNs = offsetNs - targetOffsetNs();
     if (behindNs > JUMP_NS) {
       // The low end waits, so that the error covers a time that another thread has just read.
       skippedNs += behindNs - JUMP_NS;
-      highOffsetNs = Math.max(highOffsetNs, offsetNs + JUMP_NS);
+      highOffsetNs = Math.max(highOffsetNs, offsetNs + moreNs + JUMP_NS);
       aimAt(offsetNs);
     }
   }
@@ -241,15 +245,19 @@ public final class SlewedClock implements ClusterClock {
     mayHaveStopped = false;
   }
 
+  /** What the wall clock has gained on this one since they were last compared. */
+  synchronized long wallGainNs() {
+    long wallNowNs = wallNs.getAsLong();
+    return wallNowNs - look() - targetOffsetNs - wallAheadNs;
+  }
+
   /** How long this clock may have stood still, by the wall clock. */
   synchronized long stoppedNs() {
-    long wallNowNs = wallNs.getAsLong();
-    long atNs = look();
-    long gainedNs = wallNowNs - atNs - targetOffsetNs - wallAheadNs;
+    long gainedNs = wallGainNs();
     if (!set || gainedNs < SHORTEST_STOP_NS || gainedNs > LONGEST_STOP_NS) {
       return 0;
     }
-    stopNoticedNs = mayHaveStopped ? stopNoticedNs : atNs;
+    stopNoticedNs = mayHaveStopped ? stopNoticedNs : lookedNs;
     mayHaveStopped = true;
     return gainedNs;
   }

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
@@ -15,6 +16,7 @@ import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -130,14 +132,15 @@ final class Judge implements Case.TimerListener {
 
   /**
    * A row's failure is a violation after all, if the drops gave one that has not been reported.
-   * With variables, the row's message might show values that no filling has.
+   * With variables, the row's message might show values that no filling has. Forms show none.
    */
   private Ruling ifFailedEarlier(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
     long timeNs = occasion.timeNs();
-    if (rule().variables().count() > 0
+    boolean hasVariables = rule().variables().count() > 0;
+    if ((hasVariables && !rule().rule().isCountingForm())
         || (occasion instanceof Occasion.Event event && event.route().isReader())) {
       return ruling;
-    } else if (doubt.straying.owedFailures() > 0) {
+    } else if (!hasVariables && doubt.straying.owedFailures() > 0) {
       doubt.straying = doubt.straying.owing(-1);
       return Ruling.asInRow(outcome);
     }
@@ -165,11 +168,12 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state, or would have created it.
+   * Reports a binding if a dropped event was named by its state, or would have created it, and
+   * tells whether it was.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
-  void dropped(
+  boolean dropped(
       Case doubt,
       @Nullable Instance row,
       Outcome outcome,
@@ -183,8 +187,21 @@ final class Judge implements Case.TimerListener {
     }
     shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
     if (shown == null && !cases.abandoned.has(doubt.binding)) {
-      return;
+      return false;
     }
+    concerns(doubt, row, shown, failure, event, drop);
+    return true;
+  }
+
+  /** Reports a binding for a dropped event, whose move may not be known. */
+  void concerns(
+      Case doubt,
+      @Nullable Instance row,
+      @Nullable Move shown,
+      @Nullable String failure,
+      Occasion.Event event,
+      Stretch drop) {
+    int trigger = event.route().trigger();
     doubt.reported = true;
     if (event.route().isReader() || owns(doubt.binding)) {
       List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
@@ -309,7 +326,7 @@ final class Judge implements Case.TimerListener {
 
   /** Takes a violation from the engine that an overflow may well have prevented. */
   void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
-    VerdictId id = Verdicts.id(binding, rule(), violation.timeNs(), violation.id().low());
+    VerdictId id = Verdicts.gapSuspectId(violation, binding, rule());
     if (owned && isListed(id, violation.timeNs(), cause)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
@@ -321,6 +338,16 @@ final class Judge implements Case.TimerListener {
   private boolean isListed(VerdictId id, long timeNs, Cause cause) {
     long lostEvents = cases.timeline.lostEventsAllowing(cause, timeNs - SAMPLED_FOR_NS);
     return lostEvents == 0 || Long.remainderUnsigned(id.high(), lostEvents) < SAMPLE_SIZE;
+  }
+
+  /**
+   * Leaves out the time that bears on a step only through later gaps, which suffice for a suspect.
+   */
+  private Cause direct(Cause cause, Binding binding, Verdict step) {
+    long openedNs = Standing.openedNs(cases.rowOf(binding), step.timeNs());
+    long reachNs = Value.later(cases.shape().quietLifetimeNs(), Protocol.MAX_ERROR_NS);
+    return new Cause(
+        cause.types(), Math.max(cause.fromNs(), Times.plus(openedNs, -reachNs)), cause.untilNs());
   }
 
   /** Whether the engine has yet to raise a violation that has been ruled on. */
@@ -357,8 +384,8 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
-      VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
-      if (cause != null && !isListed(id, draft.timeNs(), cause)) {
+      VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
+      if (cause != null && !isListed(id, draft.timeNs(), direct(cause, binding, draft))) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;
