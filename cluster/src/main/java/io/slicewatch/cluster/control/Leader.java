@@ -160,7 +160,8 @@ final class Leader {
     }
     ControlMessage.Echo echo = heartbeat.echo();
     boolean echoes = echo != null && echo.token() == token;
-    // A replaced machine may still call itself by its successor's address, but gets no answer there.
+    // A replaced machine may still call itself by its successor's address, but gets no answer
+    // there.
     if (member != null && (echoes || !member.hasOtherFolderThan(heartbeat.node()))) {
       liveness.heard(member.id(), nowNs);
       consensus.heardFrom(member.id());

@@ -192,7 +192,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (claim != Peers.Claim.UNOPPOSED) {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
-      refuse(channel, claim == Peers.Claim.SECOND ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN}) : Unpooled.EMPTY_BUFFER);
+      refuse(
+          channel,
+          claim == Peers.Claim.SECOND
+              ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN})
+              : Unpooled.EMPTY_BUFFER);
     } else {
       seats.reserve(channel);
       IoLoop loop = services.peers().admit(hello);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param folder the ID of the sender's data folder, or 0 if it does not say
  * @param endpoint the sender's, for a receiver that has not heard of it yet
  */
-record PeerHello(long clusterId, long branch, long folder, int from, int to, Traffic traffic, String endpoint) {
+record PeerHello(
+    long clusterId, long branch, long folder, int from, int to, Traffic traffic, String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535704;
 

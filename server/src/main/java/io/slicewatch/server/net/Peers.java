@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
@@ -8,6 +7,7 @@ import io.slicewatch.server.security.Guard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -315,7 +315,14 @@ public final class Peers implements AutoCloseable {
 
   private PeerLink newLink(LinkId id) {
     return new PeerLink(
-        new PeerHello(clusterId, branch, self.folderId(), self.id(), id.node(), id.traffic(), self.endpoint()),
+        new PeerHello(
+            clusterId,
+            branch,
+            self.folderId(),
+            self.id(),
+            id.node(),
+            id.traffic(),
+            self.endpoint()),
         this,
         loopFor(id));
   }

@@ -1,7 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +28,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages between nodes, over real sockets. */
 class PeersTest {
@@ -213,7 +213,12 @@ class PeersTest {
       for (int i = 0; i < 5; i++) {
         assertThat(IntStream.range(0, 50).anyMatch(_ -> answers(own, Duration.ofMillis(200))))
             .isTrue();
-        var _ = foreign.runtime.ask(Address.agent(1), call, Duration.ofMillis(200)).exceptionally(_ -> call).join();
+        var _ =
+            foreign
+                .runtime
+                .ask(Address.agent(1), call, Duration.ofMillis(200))
+                .exceptionally(_ -> call)
+                .join();
       }
 
       assertThat(own.failures).isEmpty();

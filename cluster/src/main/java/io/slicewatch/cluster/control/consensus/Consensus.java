@@ -222,7 +222,9 @@ public final class Consensus {
     learned.keep(committed);
   }
 
-  /** Takes an operator's word that this node's disk is not an old copy, or else is a restored one. */
+  /**
+   * Takes an operator's word that this node's disk is not an old copy, or else is a restored one.
+   */
   public void vouch(boolean asRestored) {
     vouched = group == null;
     restored = vouched && asRestored;

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param promised it takes part in no generation below this
  * @param running whether it takes part in its generation
  * @param stalled whether its disk has not synced for seconds, so that it counts towards no commit
- * @param vouched whether an operator has declared that its disk is not an old copy, or is to
- *     count although it may be one
+ * @param vouched whether an operator has declared that its disk is not an old copy, or is to count
+ *     although it may be one
  * @param restored whether it was the latter
  */
 public record Standing(
