@@ -28,6 +28,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages between nodes, over real sockets. */
 class PeersTest {
@@ -190,6 +192,37 @@ class PeersTest {
         assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(moved, Duration.ofMillis(200))))
             .isTrue();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoBranchesNodesWithOneIdNeitherIsStoppedAndTheOwnIsHeard(boolean isOwnFirst)
+      throws Exception {
+    try (TestNode echo = node(CLUSTER, 1, 0, null);
+        TestNode own = node(CLUSTER, 0, 0, null);
+        TestNode foreign = new TestNode(folder.resolve("other"), CLUSTER, 0, 0, null, List.of())) {
+      foreign.runtime.peers().setBranch(9);
+      foreign.runtime.peers().setEndpoints(Map.of(1, echo.endpoint()));
+      connect(own, echo);
+      echo.spawnEcho(Address.agent(1), _ -> {});
+      Publish call = new Publish(0, new byte[1]);
+      TestNode first = isOwnFirst ? own : foreign;
+      assertThat(first.runtime.ask(Address.agent(1), call, TestNode.PATIENCE).join()).isNotNull();
+
+      for (int i = 0; i < 5; i++) {
+        assertThat(IntStream.range(0, 50).anyMatch(_ -> answers(own, Duration.ofMillis(200))))
+            .isTrue();
+        var _ =
+            foreign
+                .runtime
+                .ask(Address.agent(1), call, Duration.ofMillis(200))
+                .exceptionally(_ -> call)
+                .join();
+      }
+
+      assertThat(own.failures).isEmpty();
+      assertThat(foreign.failures).isEmpty();
     }
   }
 
