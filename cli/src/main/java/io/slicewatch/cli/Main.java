@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.engine.NewerFormatException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -109,6 +110,7 @@ public final class Main {
     CommandFailure failure =
         switch (cause) {
           case CommandFailure known -> known;
+          case NewerFormatException e -> CommandFailure.badInput(String.valueOf(e.getMessage()));
           case NoSuchFileException e -> CommandFailure.badInput(e.getFile() + ": no such file");
           case AccessDeniedException e ->
               CommandFailure.badInput(e.getFile() + ": permission denied");

@@ -1,5 +1,6 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null if there are no files, or none that says
  */
 public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) {
+  /** Also refuses the small files of a newer release, before the node writes anything. */
   public static StoredState of(DataFolder folder) throws IOException {
     Path state = folder.state();
+    if (Files.isRegularFile(state.resolve(ClockMemory.PATH))) {
+      ClockMemory.checkFormat(Files.readAllBytes(state.resolve(ClockMemory.PATH)));
+    }
     List<Path> maps = filesUnder(state.resolve(Consensus.FOLDER), Long.MAX_VALUE);
     for (Path file : maps) {
       Long clusterId = Consensus.clusterOf(Files.readAllBytes(file));

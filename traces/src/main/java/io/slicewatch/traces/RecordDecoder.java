@@ -1,6 +1,7 @@
 package io.slicewatch.traces;
 
 import io.slicewatch.engine.Sources;
+import java.util.Arrays;
 
 /** Decodes records that are one JSON object each, so that a wrong one spoils no other. */
 public final class RecordDecoder {
@@ -37,6 +38,7 @@ public final class RecordDecoder {
       padded = new byte[2 * value.length + Pieces.PADDING];
     }
     System.arraycopy(value, 0, padded, 0, value.length);
+    Arrays.fill(padded, 0, TraceInput.markLength(value), (byte) ' ');
     padded[value.length] = '\n';
     scanned = false;
     scanner.start(padded, value.length);

@@ -28,7 +28,7 @@ public final class ClockMemory {
   private static final long AGREEMENT_NS = Duration.ofMillis(1).toNanos();
 
   private static final long SAVE_AFTER_NS = Duration.ofMillis(1500).toNanos();
-  private static final String PATH = "clock";
+  public static final String PATH = "clock";
 
   /** Release 0.1.0 stored only the first two. */
   record Saved(
@@ -221,5 +221,10 @@ public final class ClockMemory {
                   saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS));
     }
     return witnesses;
+  }
+
+  /** Throws if a newer release wrote this file. */
+  public static void checkFormat(byte[] file) {
+    StoredRecords.read(file, Saved.class);
   }
 }

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.map;
 
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.engine.NewerFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +43,7 @@ public final class StoredRecords {
         break;
       }
       if (rest.get(start) < 1 || rest.get(start) > FORMAT) {
-        throw new IllegalStateException(
-            "this data folder was written by a newer release (format " + rest.get(start) + ")");
+        throw new NewerFormatException("this data folder", rest.get(start));
       }
       records.add(Codec.decode(rest.array(), start + 1, length - 1, type));
       rest.position(start + length);

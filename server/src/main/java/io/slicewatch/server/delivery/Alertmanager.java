@@ -80,7 +80,7 @@ final class Alertmanager implements Receiver {
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
   private final Map<String, Alert> savedUp = new HashMap<>();
   private final List<Alert> ending = new ArrayList<>();
-  private Map<String, Alert> troubles = Map.of();
+  private Map<String, Alert> troubles = new TreeMap<>();
   private int remindersSinceStart;
 
   Alertmanager(Destination destination, String cluster, String console) {
@@ -146,18 +146,30 @@ final class Alertmanager implements Receiver {
 
   @Override
   public void send(List<Trouble> present) throws PostFailure, InterruptedException {
-    Map<String, Alert> now = new TreeMap<>();
-    for (Trouble trouble : present) {
-      Alert alert = newAlert("SlicewatchTrouble", trouble.id(), 0);
-      alert.annotations.put("summary", trouble.summary());
-      alert.annotations.put("command", Objects.requireNonNullElse(trouble.command(), ""));
-      now.put(trouble.id(), alert);
-    }
+    Map<String, Alert> now = alertsFor(present);
     List<Alert> over = troubles.values().stream().filter(old -> !now.containsKey(old.id)).toList();
     if (!now.isEmpty() || !over.isEmpty()) {
       post(now.values(), over);
     }
     troubles = now;
+  }
+
+  /** This node may have to end them, should it take over before the other has. */
+  @Override
+  public void othersTellTroubles(List<Trouble> present) {
+    troubles.values().removeIf(alert -> --alert.remindersLeft == 0);
+    troubles.putAll(alertsFor(present));
+  }
+
+  private Map<String, Alert> alertsFor(List<Trouble> present) {
+    Map<String, Alert> alerts = new TreeMap<>();
+    for (Trouble trouble : present) {
+      Alert alert = newAlert("SlicewatchTrouble", trouble.id(), 0);
+      alert.annotations.put("summary", trouble.summary());
+      alert.annotations.put("command", Objects.requireNonNullElse(trouble.command(), ""));
+      alerts.put(trouble.id(), alert);
+    }
+    return alerts;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.slicewatch.server.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.delivery.Notification.Group;
@@ -89,6 +91,9 @@ final class Backlog {
       this(subject, refusedRule, false);
     }
   }
+
+  /** Stands for the rule of a queue in which the piles of several are tried again. */
+  private static final String REJOINED = "";
 
   private static final Queue LOSSES = new Queue(Subject.UNDELIVERED, null);
 
@@ -285,6 +290,17 @@ final class Backlog {
     });
   }
 
+  /** The receiver may have been down, so what was set aside by rule is tried together again. */
+  void rejoin() {
+    restUntilNanos.remove(false);
+    for (Queue queue : List.copyOf(queues.keySet())) {
+      if (queue.refusedRule != null && !queue.failedAlone) {
+        Queue rejoined = new Queue(queue.subject, REJOINED);
+        requireNonNull(queues.remove(queue)).forEach((rule, pile) -> keep(rejoined, rule, pile));
+      }
+    }
+  }
+
   /**
    * @param blamesContent whether the receiver's answer can be about what the notification holds
    */
@@ -300,11 +316,12 @@ final class Backlog {
     if (LOSSES.equals(sending)) {
       lossesRefused(blamesContent);
     }
+    boolean wasOnePile = sending != null && queues.getOrDefault(sending, Map.of()).size() == 1;
     endTurn((queue, rule, pile) -> {
       int tried = pile.part().size();
       pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
       pile.partSize = Math.max(1, tried / 2);
-      boolean wasAlone = tried == 1 && queue.refusedRule != null;
+      boolean wasAlone = tried == 1 && wasOnePile && queue.refusedRule != null;
       if (wasAlone && !queue.failedAlone) {
         Pile alone = new Pile(pile.from);
         alone.partSize = 1;

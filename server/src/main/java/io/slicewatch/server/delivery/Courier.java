@@ -37,7 +37,7 @@ final class Courier implements Runnable {
   private final VerdictLog log;
   private final Destination destination;
   private final Supplier<Receiver> receivers;
-  private final Supplier<@Nullable List<Trouble>> troubles;
+  private final Supplier<TroubleWatch.Look> troubles;
   private @Nullable DeliveryProgress saved;
   private long settled;
   private long told;
@@ -46,14 +46,11 @@ final class Courier implements Runnable {
   private @Nullable String undelivered;
   private int failuresInARow;
 
-  /**
-   * @param troubles gives the present ones, or null while another node reports them
-   */
   Courier(
       VerdictLog log,
       Destination destination,
       Supplier<Receiver> receivers,
-      Supplier<@Nullable List<Trouble>> troubles) {
+      Supplier<TroubleWatch.Look> troubles) {
     this.log = log;
     this.destination = destination;
     this.receivers = receivers;
@@ -206,11 +203,11 @@ final class Courier implements Runnable {
   private void carryTroubles(Receiver receiver) throws InterruptedException {
     List<Trouble> unsent = null;
     while (true) {
-      List<Trouble> present = troubles.get();
-      unsent = present == null ? unsent : present;
+      TroubleWatch.Look look = troubles.get();
+      unsent = look.reports() ? look.troubles() : unsent;
       try {
         if (unsent == null) {
-          receiver.othersTellTroubles();
+          receiver.othersTellTroubles(look.troubles());
         } else {
           sendAsManyAsFit(unsent, receiver);
           unsent = null;

@@ -45,10 +45,13 @@ final class Pacing {
   }
 
   void accepted() {
-    failures = 0;
-    newFailures = 0;
     loneFailures = backlog.isRetryingLoneFailures() ? 0 : loneFailures;
     backlog.accepted();
+    if (failures >= FAILURES_TO_DIVIDE) {
+      backlog.rejoin();
+    }
+    failures = 0;
+    newFailures = 0;
     pause = backlog.holdsRefused() ? SHORTEST_PAUSE : BETWEEN_NOTIFICATIONS;
   }
 

@@ -20,7 +20,7 @@ interface Receiver {
   void send(List<Trouble> troubles) throws PostFailure, InterruptedException;
 
   /** Another node reports the troubles, so what this one last told may no longer stand. */
-  default void othersTellTroubles() {}
+  default void othersTellTroubles(List<Trouble> present) {}
 
   /** Gives a withdrawal from the page at a cursor, even if no notification will spell it out. */
   default void withdrawn(Verdict withdrawal, long from) {}

@@ -8,12 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the cluster's troubles: what {@code status} waits for, once that has lasted a while. */
 final class TroubleWatch {
   /** Failovers and short stalls pass sooner than this, and should page nobody. */
   private static final Duration PATIENCE = Duration.ofSeconds(9);
+
+  /**
+   * The present troubles.
+   *
+   * @param reports false if another node leads the controller, and this has no more to say
+   */
+  record Look(List<Trouble> troubles, boolean reports) {}
 
   private final ClusterAccess cluster;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
@@ -25,11 +31,7 @@ final class TroubleWatch {
     this.cluster = cluster;
   }
 
-  /**
-   * The present troubles, or null if another node leads the controller, and this has no more to
-   * say.
-   */
-  @Nullable List<Trouble> look() {
+  Look look() {
     Findings findings = Findings.of(cluster);
     Map<String, Trouble> present = new TreeMap<>();
     findings.troubles().forEach(trouble -> present.put(trouble.id(), trouble));
@@ -42,6 +44,6 @@ final class TroubleWatch {
     boolean reports = standsIn || (findings.leader() == null && !present.isEmpty());
     standsIn = reports && !present.isEmpty();
     reports |= findings.leader() != null && findings.leader() == cluster.node();
-    return reports ? List.copyOf(present.values()) : null;
+    return new Look(List.copyOf(present.values()), reports);
   }
 }

@@ -60,7 +60,7 @@ final class Webhook implements Receiver {
   }
 
   @Override
-  public void othersTellTroubles() {
+  public void othersTellTroubles(List<Trouble> present) {
     toldTroubles = null;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.process;
 
+import io.slicewatch.engine.NewerFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +15,9 @@ public final class Fatal {
   private Fatal() {}
 
   public static void stop(String what, Throwable cause) {
+    if (cause instanceof NewerFormatException newer) {
+      refuse(String.valueOf(newer.getMessage()));
+    }
     try {
       LOG.error("Stopping the node: {}", what, cause);
     } finally {

@@ -37,6 +37,16 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aRecordMayStartWithAByteOrderMark() {
+    byte[] marked = "\uFEFF{\"event\":\"New\",\"id\":\"a\"}".getBytes(UTF_8);
+
+    Post post = read(List.of(), List.of(new RelayBatch.Entry(at(1), marked)));
+
+    assertThat(post.parts().getFirst().lines()).hasSize(1);
+    assertThat(relayOf(post).losses()).isEmpty();
+  }
+
+  @Test
   void twoBadRecordsAreNoGapBetweenThem() {
     Post post = read(List.of(), List.of(bad(10), record("New", 15), bad(20)));
 

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.api.Trouble;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -95,6 +96,17 @@ class AlertmanagerTest {
 
     assertThat(resolved).containsExactly(new VerdictId(1, 1).toString());
     assertThat(notified).as("one set of labels").hasSize(1);
+  }
+
+  @Test
+  void aNodeThatTakesOverEndsTheTroubleThatAnotherHadTold() throws Exception {
+    Trouble trouble = Trouble.of("a source is silent", "slicewatch sources");
+    receiver.othersTellTroubles(List.of(trouble));
+    receiver.othersTellTroubles(List.of());
+
+    receiver.send(List.of());
+
+    assertThat(resolved).containsExactly(trouble.id());
   }
 
   private static Verdict withdrawalOf(int number) {

@@ -25,6 +25,7 @@ class PacingTest {
   private final Map<Integer, Long> delayNs = new HashMap<>();
   private @Nullable Notification next;
   private long nowNs;
+  private int rules = 1;
   private int stored;
   private int calls;
 
@@ -55,11 +56,25 @@ class PacingTest {
     assertThat(losses).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {403, 500, 503})
+  void afterAnOutageManyRulesCatchUpTogether(int status) {
+    rules = 45;
+    run(90, 60, _ -> status);
+    calls = 0;
+
+    run(90, 100, _ -> OK);
+
+    assertThat(delayNs).hasSize(90);
+    assertThat(calls).isLessThan(rules / 2);
+  }
+
   private void run(int mostStored, int untilSecond, ToIntFunction<List<Integer>> receiver) {
     while (nowNs < untilSecond * SECOND) {
       while (next == null && stored < mostStored && storedNs(stored) <= nowNs) {
         int number = stored++;
-        backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number));
+        String rule = "rule" + number % rules;
+        backlog.add(Subject.VIOLATIONS, rule, () -> CourierTest.violation(rule, number));
         backlog.reach(stored);
       }
       next = next != null ? next : backlog.next(nowNs);
