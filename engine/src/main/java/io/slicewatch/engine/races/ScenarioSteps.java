@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,11 @@ final class ScenarioSteps {
         && (instance.isLive()
             ? event.route().lines(instance.state()).length > 0
             : event.route().level() == level);
+  }
+
+  /** Which instance decides what an event does to a binding. Only its own events copy one. */
+  Function<Scenario, InstanceState> metBy(SliceEvent event) {
+    return each -> event.route().level() == each.top() ? each.original() : each.own();
   }
 
   /** The instance that a binding's own event steps, or copies. */
