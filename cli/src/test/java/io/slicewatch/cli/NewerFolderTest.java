@@ -27,7 +27,8 @@ class NewerFolderTest {
     Path file = folder.resolve("state").resolve(name);
     Files.createDirectories(file.getParent());
     Files.write(
-        file, ByteBuffer.allocate(9).putInt(1).putInt((int) checksum.getValue()).put(record).array());
+        file,
+        ByteBuffer.allocate(9).putInt(1).putInt((int) checksum.getValue()).put(record).array());
 
     Processes.Ended node =
         slicewatch("node", "--init", "--data=" + folder, "--port=" + LocalCluster.freePorts(1));

@@ -261,7 +261,11 @@ class CourierTest implements VerdictLog {
     Destination to = destination(kind, receiver, more);
     couriers.add(
         Thread.startVirtualThread(
-            new Courier(this, to, () -> Receiver.of(to, "c", "http://127.0.0.1"), () -> new TroubleWatch.Look(List.of(), false))));
+            new Courier(
+                this,
+                to,
+                () -> Receiver.of(to, "c", "http://127.0.0.1"),
+                () -> new TroubleWatch.Look(List.of(), false))));
   }
 
   /** The topics of the next notifications, each of which must hold one verdict. */
