@@ -33,6 +33,7 @@ final class Cases {
   final Marks marks;
   final Marker marker;
   final Abandoned abandoned;
+  final Lull lull;
 
   private final Instances rows;
   private final ScratchMap<Case> opened;
@@ -47,6 +48,7 @@ final class Cases {
     this.marker = new Marker(this, rows, room);
     this.opened = new ScratchMap<>(room, rows.program(), Cases::writeOpen, this::readOpen);
     this.abandoned = new Abandoned(new BindingMap(room, rows.program(), new int[0]));
+    this.lull = new Lull(this, new BindingMap(room, rows.program(), shape.partMasks));
   }
 
   private static void writeOpen(Case doubt, ByteWriter out) {
@@ -223,7 +225,7 @@ final class Cases {
     Case presumed = fromRows(binding, given, timeNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
     Standing standing =
-        marker.isNeeded() ? standingForReplay(binding, row, timeNs, marginNs) : null;
+        marker.isNeeded() && !lull.hasHad(binding, timeNs) ? standingForReplay(binding, row, timeNs, marginNs) : null;
     if (standing != null && standing.fromNs() <= timeNs) {
       Replay replay = new Replay(presumption, timeline.widened(marginNs), standing, presumed);
       for (int mask : shape.partMasks) {

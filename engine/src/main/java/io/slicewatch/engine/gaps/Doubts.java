@@ -151,6 +151,7 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
+    tracker.cases.lull.refused(dropped);
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
         tellOfLate(dropped, drop);
@@ -465,6 +466,7 @@ public final class Doubts implements GapHooks {
       int rule = tracker.cases.shape().version.index();
       out.writeVarint(rule);
       tracker.write(out);
+      tracker.cases.lull.write(out);
     }
     overhangs.write(out);
     return out.toArray();
@@ -505,6 +507,7 @@ public final class Doubts implements GapHooks {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
+      tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
       if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(

@@ -54,6 +54,9 @@ final class RuleShape {
   /** Whether a line or a deadline computes with the time. */
   final boolean readsTime;
 
+  /** Where only a {@link Lull} can end doubt, how long that takes. Otherwise it is never. */
+  final long lullNs;
+
   private final List<Route> mintingRoutes;
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
@@ -115,8 +118,10 @@ final class RuleShape {
             && Arrays.stream(writers).allMatch(this::isFull)
             && triggersWith(line -> line.state() == 0 && line.fails()).findAny().isPresent();
     this.preludes = new Preludes(this);
-    this.lifetimeNs = longestLifeNs(Cause.ALL_TYPES);
-    this.quietLifetimeNs = longestLifeNs(0);
+    this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
+    this.quietLifetimeNs = longestLifeNs(arrows(0));
+    this.lullNs =
+        isFlat() && quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
   }
 
   /**
@@ -425,11 +430,11 @@ final class RuleShape {
                 version, staysNs, trigger -> !isFull(trigger) || (typeBit(trigger) & types) != 0));
   }
 
-  private long longestLifeNs(long types) {
+  private long longestLifeNs(Arrows taken) {
     long longestNs = canFreeze(Cause.ALL_TYPES) ? Timer.NEVER : 0;
     for (int state = 0; state < version.stateCount(); state++) {
       boolean isKept = state > 0 || staysInFirstState;
-      longestNs = Math.max(longestNs, isKept ? lifeNs(state, types) : 0);
+      longestNs = Math.max(longestNs, isKept ? taken.lifeNs(state) : 0);
     }
     return longestNs;
   }

@@ -100,7 +100,7 @@ final class Tracker {
       interest = chooseSteps(hasCases);
       interests[index] = interest;
     }
-    return interest;
+    return cases.lull.addTo(interest);
   }
 
   private Interest chooseSteps(boolean hasCases) {
@@ -141,6 +141,7 @@ final class Tracker {
     isOverflowing = timeline.overflowAllowing(new Cause(Cause.ALL_TYPES, timeNs, timeNs)) != null;
     cases.marks.tidy(timeNs);
     cases.table.trim();
+    cases.lull.pass(timeNs);
     judge.heldBack.tidy(timeNs);
     if (hindsight.pass(timeNs)) {
       Arrays.fill(interests, null);
@@ -163,6 +164,7 @@ final class Tracker {
       cases.sweep(endNs + 1, judge, _ -> {});
       cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
+      cases.lull.map().clear();
       Arrays.fill(interests, null);
     }
     passCases(timeNs - 1);
@@ -182,6 +184,7 @@ final class Tracker {
   void beforeEvent(Occasion.Event event) {
     long timeNs = event.timeNs();
     reach(timeNs);
+    cases.lull.accepted(event);
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     boolean isPartialWriter = !shape.isFull(trigger) && shape.isWriter(trigger);
@@ -519,7 +522,7 @@ final class Tracker {
         cases.marks.map(),
         cases.abandoned.map(),
         judge.heldBack.map(),
-        hindsight.map());
+        hindsight.map(), cases.lull.map());
   }
 
   /** Gives back the memory. */

@@ -22,6 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Doubt lasts as long as what a gap hid could, and no longer. Times are in seconds. */
 class DoubtLifetimeTest {
   private static final int MONTH = 30 * 86_400;
+  private static final String LEASED =
+      """
+      event grant(k: key, j: key) event beat(k: key) event write(k: key, j: key)
+      rule leased per k, j {
+        state start { on grant -> held  on write fail "no lease" }
+        state held  { on beat -> held  after 30s -> done }
+      }
+      """;
   private static final String SESSIONS =
       """
       event login(k: key) event renew(k: key) event pay(k: key)
@@ -161,23 +169,49 @@ class DoubtLifetimeTest {
         .containsExactly("few INCONCLUSIVE", "needs VIOLATION");
   }
 
-  /** No beat has come, so a hidden lease timed out a month ago. */
+  /** A hidden lease lasts for as long as beats, or grants that rows take otherwise, renew it. */
+  @ParameterizedTest
+  @CsvSource({
+    "beat, 0, 0, violation",
+    "beat, 100, 200, violation",
+    "beat, 20, 200, suspect",
+    "grant, 100, 140, violation",
+    "grant, 20, 60, violation",
+    "grant, 20, 161, suspect"
+  })
+  void doubtEndsWhereOnlyAParentsEventCouldHaveKeptAnInstanceAlive(
+      String type, int from, int until, String kind) {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    for (int second = from; second < until; second += 20) {
+      event(second, type);
+    }
+    event(185, "write");
+
+    assertThat(failures(LEASED)).containsExactly(kind + " 185");
+  }
+
   @Test
   @KnownBug("V22")
-  void doubtEndsWhereOnlyAParentsEventCouldHaveKeptAnInstanceAlive() {
+  void andWhereTheBeatsHaveLongStopped() {
     gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(20, "beat");
     event(MONTH, "write");
 
-    assertThat(
-            failures(
-                """
-                event grant(k: key, j: key) event beat(k: key) event write(k: key, j: key)
-                rule leased per k, j {
-                  state start { on grant -> held  on write fail "no lease" }
-                  state held  { on beat -> held  after 30s -> done }
-                }
-                """))
-        .containsExactly("violation " + MONTH);
+    assertThat(failures(LEASED)).containsExactly("violation " + MONTH);
+  }
+
+  /** Only a hidden lease has run out by the second grant, which the beats then keep alive. */
+  @Test
+  void butNotWhereThatTakesOverFromItsOwnEvents() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(20, "grant");
+    event(40, "grant");
+    for (int second = 60; second < 185; second += 20) {
+      event(second, "beat");
+    }
+    event(185, "write");
+
+    assertThat(failures(LEASED)).containsExactly("suspect 185");
   }
 
   @Test

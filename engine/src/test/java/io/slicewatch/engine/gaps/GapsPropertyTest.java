@@ -159,6 +159,33 @@ class GapsPropertyTest {
     return text.append("}").toString();
   }
 
+  /** Here only a lull ends doubt. The trace is sparse, so that some bindings have one. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesWhenAParentsEventRenewsTimers(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 2, GapsPropertyTest::leases);
+      RandomGaps gaps = someGaps(given);
+      gaps.addBeforeTheTrace();
+      assertSoundForEachBinding(given, gaps);
+    }
+  }
+
+  private static String leases(RandomCase given) {
+    long stayMs = Math.max(1, given.tickNs * given.random.nextInt(1, 12) / 1_000_000);
+    return """
+    event grant(a: key, b: key) event beat(a: key) event write(a: key, b: key)
+    rule leased per a, b {
+      state start { on grant -> held  on write fail "no lease" }
+      state held  { on beat -> held  %s  after %dms %s -> done }
+    }
+    """
+        .formatted(
+            List.of("", "on write -> done", "on grant fail \"twice\"").get(given.random.nextInt(3)),
+            stayMs,
+            given.random.nextBoolean() ? "" : "fail \"ran out\"");
+  }
+
   /** Here every binding is first seen after hidden events may have created its instance. */
   @ParameterizedTest
   @MethodSource("seeds")

@@ -1,0 +1,139 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Interest;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends doubt in a flat rule where events that lack a key could keep an unseen instance alive for
+ * ever, so that a {@link Presumption} never does.
+ *
+ * <p>Timers alone end every instance within some time. A binding whose slice has had no event for
+ * that long after the last gap has none, and is exact from then on. So this notes who has an event
+ * in that first stretch: a whole binding until it has had such a lull, and a part for good.
+ */
+final class Lull {
+  private final Cases cases;
+
+  /** The time until which each binding is not known to have had a lull. */
+  private final BindingMap busy;
+
+  /** Events were not noted until this time, as the state came from an earlier release. */
+  private long unnotedUntilNs = Long.MIN_VALUE;
+
+  private long cutNs = Long.MIN_VALUE;
+
+  Lull(Cases cases, BindingMap busy) {
+    this.cases = cases;
+    this.busy = busy;
+  }
+
+  /** The end of the first lull that there can have been, or {@link Timer#NEVER}. */
+  private long firstEndNs() {
+    return cases.shape().lullNs == Timer.NEVER || cases.presumption.isExact() || cases.presumption.lastHiddenNs() < unnotedUntilNs
+        ? Timer.NEVER
+        : endNs(cases.presumption.lastHiddenNs());
+  }
+
+  private long endNs(long fromNs) {
+    return Value.later(Value.later(fromNs, cases.shape().lullNs), 2L * Protocol.MAX_ERROR_NS);
+  }
+
+  /** Adds the events that may have to be noted. */
+  Interest addTo(Interest own) {
+    long firstEndNs = firstEndNs();
+    if (firstEndNs == Timer.NEVER || (cutNs > firstEndNs && !busy.hasWhole())) {
+      return own;
+    }
+    boolean[] events = own.events().clone();
+    for (int trigger : cases.shape().writers) {
+      events[trigger] = true;
+    }
+    return new Interest(
+        events, own.untraced(), own.timers(), Interest.Sieve.ALL, own.expectsTimeouts());
+  }
+
+  void accepted(Occasion.Event event) {
+    long timeNs = event.timeNs();
+    long firstEndNs = firstEndNs();
+    if (firstEndNs == Timer.NEVER
+        || timeNs <= cases.presumption.lastHiddenNs()
+        || !cases.shape().isWriter(event.route().trigger())) {
+      return;
+    }
+    Binding binding = event.binding();
+    boolean isWhole = binding.mask() == cases.shape().version.fullMask();
+    if (timeNs <= firstEndNs && !isWhole) {
+      put(binding, Timer.NEVER);
+    } else if (isWhole) {
+      if ((timeNs <= firstEndNs || untilNs(binding) >= timeNs) && !hasBusyPart(binding)) {
+        put(binding, endNs(timeNs));
+      }
+    } else if (!busy.has(binding)) {
+      List<Binding> under = new ArrayList<>();
+      busy.forEachContaining(binding, under::add);
+      under.stream().filter(each -> untilNs(each) >= timeNs).forEach(each -> put(each, endNs(timeNs)));
+    }
+  }
+
+  /** Takes one that was dropped or late, whose case may have handed its doubt on. */
+  void refused(Occasion.Event event) {
+    RuleShape shape = cases.shape();
+    if (shape.lullNs != Timer.NEVER && !cases.presumption.isExact() && shape.isWriter(event.route().trigger())) {
+      put(event.binding(), Timer.NEVER);
+    }
+  }
+
+  /** Whether a whole binding has had a lull by a time. */
+  boolean hasHad(Binding binding, long timeNs) {
+    return timeNs > firstEndNs()
+        && binding.mask() == cases.shape().version.fullMask()
+        && untilNs(binding) < timeNs
+        && !hasBusyPart(binding);
+  }
+
+  private boolean hasBusyPart(Binding binding) {
+    return Arrays.stream(cases.shape().partMasks).anyMatch(mask -> busy.hasPart(binding, mask));
+  }
+
+  private long untilNs(Binding binding) {
+    byte[] bytes = busy.get(binding);
+    return bytes == null ? Long.MIN_VALUE : ByteBuffer.wrap(bytes).getLong();
+  }
+
+  private void put(Binding binding, long untilNs) {
+    if (untilNs > untilNs(binding)) {
+      busy.put(binding, ByteBuffer.allocate(Long.BYTES).putLong(untilNs).array(), untilNs);
+    }
+  }
+
+  /** Frees what no step after a time can need. */
+  void pass(long timeNs) {
+    cutNs = timeNs;
+    for (Binding due = busy.firstDueBy(timeNs); due != null; due = busy.firstDueBy(timeNs)) {
+      busy.remove(due);
+    }
+    busy.trim();
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(unnotedUntilNs);
+  }
+
+  /** Takes in what {@link #write} wrote, or with none a snapshot of an earlier release. */
+  void read(@Nullable ByteReader in, long savedNs) {
+    unnotedUntilNs = Math.max(unnotedUntilNs, in == null ? savedNs : in.readLong());
+  }
+
+  BindingMap map() {
+    return busy;
+  }
+}
