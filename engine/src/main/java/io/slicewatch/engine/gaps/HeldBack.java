@@ -90,10 +90,10 @@ final class HeldBack {
   }
 
   /** Takes out the violations that no gap could have prevented after all, oldest first. */
-  void release(Predicate<Cause> isStillHeld, VerdictSink sink) {
+  void release(RuleShape shape, Predicate<Cause> isStillHeld, VerdictSink sink) {
     for (Held held :
         select(each ->
-            (!timeline.allows(each.cause) || timeline.spares(bindingIn(each.key), each.cause))
+            (!timeline.allows(each.cause) || timeline.spares(bindingIn(each.key), each.timeNs, each.cause, shape))
                 && !isStillHeld.test(each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);

@@ -361,6 +361,7 @@ final class Judge implements Case.TimerListener {
    */
   void release(long nowNs) {
     heldBack.release(
+        cases.shape(),
         cause -> edges.awaitsGap(cause, nowNs),
         held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
@@ -378,7 +379,7 @@ final class Judge implements Case.TimerListener {
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
-            && (cases.timeline.spares(binding, Objects.requireNonNull(decision.cause()))
+            && (cases.timeline.spares(binding, draft.timeNs(), Objects.requireNonNull(decision.cause()), cases.shape())
                 || cases.canOnlyHaveHastened(
                     Objects.requireNonNull(decision.cause()), draft.timeNs())))) {
       sink.accept(violation);

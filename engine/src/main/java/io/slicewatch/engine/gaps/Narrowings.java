@@ -74,10 +74,6 @@ final class Narrowings {
     return all.stream().filter(each -> each.gapIds().contains(gapId)).findFirst().orElse(null);
   }
 
-  boolean isEmpty() {
-    return all.isEmpty();
-  }
-
   boolean mayConcern(long gapId, Binding binding) {
     Narrowed known = find(gapId);
     return known == null || known.keys().mayConcern(binding);

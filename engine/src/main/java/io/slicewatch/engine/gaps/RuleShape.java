@@ -193,6 +193,12 @@ final class RuleShape {
     return gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK || gap.isLocal();
   }
 
+  /** Whether the events that a gap may have moved change no instance. */
+  boolean onlyMovesReaders(Gap gap) {
+    return (gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK)
+        && writerBits(gap.types()) == 0;
+  }
+
   boolean isWriter(int trigger) {
     return Arrays.binarySearch(writers, trigger) >= 0;
   }

@@ -255,15 +255,17 @@ final class Timeline {
   }
 
   /**
-   * Whether gaps allow a cause, but only ones that are known to have held none of a binding's keys.
+   * Whether gaps allow a cause, but only ones that cannot have touched a step. They are known to
+   * have held none of its binding's keys, or they ended before it and moved only events that read.
    */
-  boolean spares(Binding binding, Cause cause) {
-    return !narrowings.isEmpty()
-        && closedAllows(cause)
+  boolean spares(Binding binding, long stepNs, Cause cause, RuleShape shape) {
+    return closedAllows(cause)
         && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
         && closed.stream()
-            .noneMatch(
-                entry -> entry.reach.overlaps(cause) && narrowings.mayConcern(entry.id(), binding));
+            .filter(entry -> entry.reach.overlaps(cause))
+            .allMatch(entry ->
+                !narrowings.mayConcern(entry.id(), binding)
+                    || (entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap())));
   }
 
   private boolean closedAllows(Cause cause) {

@@ -43,6 +43,21 @@ class GapScenariosTest extends Scenarios {
         .containsExactly("b 51 new hold on a closed account");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CLOCK, hold, new hold on a closed account",
+    "DELAYED, hold, new hold on a closed account",
+    "CLOCK, reopen, inconclusive"
+  })
+  void movingEventsThatOnlyReadLeavesLaterStepsExact(Gap.Reason reason, String type, String later) {
+    Gap gap = new Gap(GAP, "pay-3", List.of(type), at(20), reason);
+    trace.close(1, "a").notice(new Stretch(at(20), gap, at(40)));
+    trace.hold(35, "a", "h").hold(500, "a", "i");
+
+    assertThat(verdicts(CLOSED))
+        .containsExactlyInAnyOrder("* 20 inconclusive", "a 35 inconclusive", "a 500 " + later);
+  }
+
   @Test
   void aSourceThatReturnsReleasesWhatItHadNoPartIn() {
     trace.hold(0, "a", "saved").hold(0, "a", "unsettled").hold(0, "a", "slow");
