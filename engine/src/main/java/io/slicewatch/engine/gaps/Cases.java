@@ -237,7 +237,9 @@ final class Cases {
     presumed.leeway = Leeway.NONE.withError(marginNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
     Standing standing =
-        marker.isNeeded() && !lull.hasHad(binding, timeNs) ? standingForReplay(binding, row, timeNs, marginNs) : null;
+        marker.isNeeded() && !lull.hasHad(binding, timeNs)
+            ? standingForReplay(binding, row, timeNs, marginNs)
+            : null;
     if (standing != null && standing.fromNs() <= timeNs) {
       Replay replay = new Replay(presumption, timeline.widened(marginNs), standing, presumed);
       for (int mask : shape.partMasks) {

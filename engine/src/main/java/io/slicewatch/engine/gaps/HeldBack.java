@@ -93,7 +93,8 @@ final class HeldBack {
   void release(RuleShape shape, Predicate<Cause> isStillHeld, VerdictSink sink) {
     for (Held held :
         select(each ->
-            (!timeline.allows(each.cause) || timeline.spares(bindingIn(each.key), each.timeNs, each.cause, shape))
+            (!timeline.allows(each.cause)
+                    || timeline.spares(bindingIn(each.key), each.timeNs, each.cause, shape))
                 && !isStillHeld.test(each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);

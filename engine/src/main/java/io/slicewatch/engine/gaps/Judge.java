@@ -379,7 +379,11 @@ final class Judge implements Case.TimerListener {
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
-            && (cases.timeline.spares(binding, draft.timeNs(), Objects.requireNonNull(decision.cause()), cases.shape())
+            && (cases.timeline.spares(
+                    binding,
+                    draft.timeNs(),
+                    Objects.requireNonNull(decision.cause()),
+                    cases.shape())
                 || cases.canOnlyHaveHastened(
                     Objects.requireNonNull(decision.cause()), draft.timeNs())))) {
       sink.accept(violation);

@@ -38,7 +38,9 @@ final class Lull {
 
   /** The end of the first lull that there can have been, or {@link Timer#NEVER}. */
   private long firstEndNs() {
-    return cases.shape().lullNs == Timer.NEVER || cases.presumption.isExact() || cases.presumption.lastHiddenNs() < unnotedUntilNs
+    return cases.shape().lullNs == Timer.NEVER
+            || cases.presumption.isExact()
+            || cases.presumption.lastHiddenNs() < unnotedUntilNs
         ? Timer.NEVER
         : endNs(cases.presumption.lastHiddenNs());
   }
@@ -80,14 +82,18 @@ final class Lull {
     } else if (!busy.has(binding)) {
       List<Binding> under = new ArrayList<>();
       busy.forEachContaining(binding, under::add);
-      under.stream().filter(each -> untilNs(each) >= timeNs).forEach(each -> put(each, endNs(timeNs)));
+      under.stream()
+          .filter(each -> untilNs(each) >= timeNs)
+          .forEach(each -> put(each, endNs(timeNs)));
     }
   }
 
   /** Takes one that was dropped or late, whose case may have handed its doubt on. */
   void refused(Occasion.Event event) {
     RuleShape shape = cases.shape();
-    if (shape.lullNs != Timer.NEVER && !cases.presumption.isExact() && shape.isWriter(event.route().trigger())) {
+    if (shape.lullNs != Timer.NEVER
+        && !cases.presumption.isExact()
+        && shape.isWriter(event.route().trigger())) {
       put(event.binding(), Timer.NEVER);
     }
   }

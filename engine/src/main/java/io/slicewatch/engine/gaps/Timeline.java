@@ -265,7 +265,8 @@ final class Timeline {
             .filter(entry -> entry.reach.overlaps(cause))
             .allMatch(entry ->
                 !narrowings.mayConcern(entry.id(), binding)
-                    || (entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap())));
+                    || (entry.reach.untilNs() < stepNs
+                        && shape.onlyMovesReaders(entry.stretch.gap())));
   }
 
   private boolean closedAllows(Cause cause) {

@@ -520,7 +520,8 @@ final class Tracker {
         cases.marks.map(),
         cases.abandoned.map(),
         judge.heldBack.map(),
-        hindsight.map(), cases.lull.map());
+        hindsight.map(),
+        cases.lull.map());
   }
 
   /** Gives back the memory. */
