@@ -29,7 +29,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [L20](L20-refused-batch-taken-for-accepted.md) | fixed | a restarted agent took a refused batch for accepted |
 | [L21](L21-kafka-records-skipped.md) | fixed | Kafka records were skipped with no gap |
 | [L22](L22-example-client.md) | fixed | the example HTTP client lost every event after one 422 |
-| [L23](L23-vanished-spool.md) | open | a killed process's spool vanished during a partition |
+| [L23](L23-vanished-spool.md) | fixed | a killed process's spool vanished during a partition |
 | [L24](L24-old-checkpoint-widths.md) | fixed | the upgrade from 0.1.0 misread the checkpoints of some one-line rules |
 | [L25](L25-full-disk.md) | fixed | one full or hung disk stopped the whole cluster |
 | [L26](L26-crowds-and-large-verdicts.md) | fixed | accepted input killed both twins, again at every restart |
@@ -39,7 +39,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
-| [L33](L33-revoked-tokens-and-strangers.md) | partly fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
+| [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
 | [V1](V1-kafka-producers-taken-for-one.md) | fixed | two Kafka producers in one partition were taken for one source |
 | [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
 | [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
@@ -47,22 +47,22 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
-| [V8](V8-slow-posts.md) | partly fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
-| [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
+| [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
+| [V9](V9-kafka-promises-too-much.md) | fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
 | [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | partly fixed | cluster time lost a suspension |
-| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
+| [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
 | [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
-| [V17](V17-needless-withdrawals.md) | partly fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
+| [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | partly fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
 | [V20](V20-needless-clock-gaps.md) | fixed | needless gaps that never ended |
-| [V21](V21-delayed-gap-blinds-every-key.md) | partly fixed | a node's restart under posts without times blinded rules for every key |
+| [V21](V21-delayed-gap-blinds-every-key.md) | fixed | a node's restart under posts without times blinded rules for every key |
 | [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
-| [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
+| [V23](V23-violation-or-suspect-by-chance.md) | fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
 | [V24](V24-types-names-a-removed-event.md) | fixed | a source that named a removed type got 400 for every post |
 | [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
@@ -76,12 +76,12 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V34](V34-live-hosts.md) | fixed | `sources retire --live-hosts` retired sources of live hosts |
 | [V35](V35-sources-not-awaited.md) | fixed | nobody waited for a source that backpressure turned away, or for a new type of a source of all types |
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
-| [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
+| [V37](V37-handing-keys-to-a-new-text.md) | fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
 | [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
 | [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
-| [V42](V42-upgrade-from-the-first-release.md) | partly fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
+| [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
 | [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
@@ -111,7 +111,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N1](N1-leaders-clock-jumps-ahead.md) | partly fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
-| [N4](N4-bound-reaches-judged-time.md) | partly fixed | a newcomer's event whose bound reached judged time withdrew nothing |
+| [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N7](N7-new-rule-walks-from-1970.md) | fixed | a new rule's first alerts were late, since it walked from 1970 |
@@ -130,7 +130,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N21](N21-old-vouch.md) | fixed | a true vouch later covered a restored or empty disk |
 | [N22](N22-two-nodes-one-id.md) | fixed | two processes ran as one node |
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
-| [N24](N24-upgrade-changes-a-meaning.md) | partly fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
+| [N24](N24-upgrade-changes-a-meaning.md) | fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
 | [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
@@ -146,18 +146,18 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N40](N40-failed-link-on-two-machines.md) | fixed | on two machines, one failed link still stopped every alert |
 | [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
 | [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
-| [N43](N43-restored-shard.md) | open | after `vouch --restored`, a shard with both twins on those two nodes never runs |
-| [N44](N44-large-posts.md) | partly fixed | a few valid posts of 4 MB killed nodes of 512m |
+| [N43](N43-restored-shard.md) | fixed | after `vouch --restored`, a shard with both twins on those two nodes never ran |
+| [N44](N44-large-posts.md) | fixed | a few valid posts of 4 MB killed nodes of 512m |
 | [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
 | [N50](N50-two-copies-at-exit.md) | fixed | each further copy of the emitter in a JVM added 5 s to its exit |
 | [N51](N51-connect-waits.md) | fixed | `connect()` took 15 s when the cluster was down and a port was open |
 | [N52](N52-exit-hook.md) | partly fixed | the last hook slowed `deleteOnExit`, and a hook that halts leaves its source open |
-| [N54](N54-poison-piles-up.md) | partly fixed | a webhook that fails on some verdicts gets the others minutes late |
+| [N54](N54-poison-piles-up.md) | fixed | a webhook that fails on some verdicts gets the others minutes late |
 | [N55](N55-bridge-tags-run-away.md) | fixed | a bridge that tagged every event ran ahead of its own times |
 | [N56](N56-bridge-stray-stalls.md) | fixed | a bridge's second source stalled rules |
 | [N57](N57-watched-events-called-late.md) | fixed | accepted events of a watched Python source were also reported as late |
 | [N60](N60-handover-drops-a-watched-key.md) | fixed | after an edit, a live key was watched by neither text |
-| [N61](N61-late-event-judged-by-the-present.md) | partly fixed | a late event was tried against the present state |
+| [N61](N61-late-event-judged-by-the-present.md) | fixed | a late event was tried against the present state |
 | [N62](N62-a-race-with-a-dropped-events-deadline.md) | fixed | a false violation where an event raced with a deadline that a dropped event had started |
 | [N63](N63-twins-differ-after-an-upgrade.md) | fixed | after an upgrade, twins differ about events that were dropped just before it |
 | [N64](N64-a-review-taken-for-a-deadline.md) | fixed | the fix of V25 lasted only a minute |
@@ -170,3 +170,24 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |
 | [N92](N92-fault-check-ignored-a-bound.md) | fixed | the fault check demanded a violation within an error bound of the end of a rule's past |
+| [N100](N100-dismissal-covers-the-next-fault.md) | fixed | dismissing a `delayed` gap also dismissed the next fault |
+| [N101](N101-paused-node-dismisses-later-gaps.md) | fixed | a node that was paused inside `gaps dismiss --all` dismissed later gaps |
+| [N102](N102-handover-loses-a-state.md) | fixed | after an edit, keys that broke both texts got no verdict, with no sliding window |
+| [N104](N104-few-keys-blind-every-key.md) | fixed | one restart put every key in doubt with fewer than 16,384 keys |
+| [N110](N110-withdrawn-alerts-after-failover.md) | fixed | after a failover, a withdrawal did not resolve its alert in Alertmanager |
+| [N111](N111-agent-stuck-on-413.md) | fixed | the agent sent a batch that got 413 again for ever |
+| [N112](N112-newcomer-late-in-its-own-lane.md) | fixed | when a node paused, new Python sources were late though their agent ran |
+| [N113](N113-event-name-not-utf8.md) | fixed | an event's name in Windows-1252 was passed over |
+| [N114](N114-node-emits-into-deleted-spool.md) | fixed | after its spool was deleted, Node's `emit` returned true and nothing arrived |
+| [N115](N115-kafka-record-with-a-mark.md) | fixed | a Kafka record that started with a byte-order mark was a gap |
+| [N116](N116-webhook-crawls-after-an-outage.md) | fixed | after 20 s of 503, a healthy webhook waited minutes for its violations |
+| [N117](N117-ended-trouble-fires-on.md) | fixed | a trouble that ended during a change of leader went on firing in Alertmanager |
+| [N120](N120-old-machine-at-the-same-address.md) | fixed | a replaced machine that kept its own name ran as the same node, beside its successor |
+| [N121](N121-two-sides-one-new-id.md) | fixed | when two controllers met, the nodes that had joined each side exited |
+| [N122](N122-two-controllers-runbook.md) | fixed | the runbook "Two controllers" left two controllers |
+| [N123](N123-returning-voter-undoes-a-restore.md) | fixed | a voter that returned after `vouch --restored` undid what the cluster had accepted since |
+| [N130](N130-proofs-through-readers.md) | open | a tag proves nothing through an event that only reads |
+| [N135](N135-a-bound-elsewhere-withdraws.md) | fixed | a large bound anywhere in a shard withdrew true violations |
+| [N136](N136-a-readers-clock-blinds-a-rule.md) | fixed | one suspension of a source whose events only read blinded a rule for good |
+| [N145](N145-newcomer-forgotten-in-an-outage.md) | fixed | the agent stopped waiting for a new emitter during an outage |
+| [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
