@@ -1,7 +1,9 @@
 package io.slicewatch.cluster.clock;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 
@@ -21,22 +23,48 @@ final class ClockRates {
 
   private static final long FORGOTTEN_AFTER_NS = Duration.ofSeconds(10).toNanos();
 
+  /** A run keeps so many of its first trips, which prove most in the end, and of its latest. */
+  private static final int KEPT_AT_EACH_END = 30;
+
+  /** The gains on the leader's clock that fit a trip, and each pair of it and a later one. */
+  private record Fit(RoundTrip trip, double least, double most) {
+    Fit with(RoundTrip next) {
+      return new Fit(
+          trip, Math.max(least, leastGain(trip, next)), Math.min(most, mostGain(trip, next)));
+    }
+  }
+
   /**
-   * Round trips that all fit one gain on the leader's clock, as a share of the time that passes.
+   * The latest round trips that all fit one gain, as a share of the time that passes. Every pair
+   * counts, since any one trip may have been slow.
    */
-  private record Run(RoundTrip first, RoundTrip last, int trips, double least, double most) {
-    static Run from(RoundTrip first) {
-      return new Run(first, first, 1, leastGain(first, first), Double.POSITIVE_INFINITY);
+  private static final class Run {
+    final List<Fit> fits = new ArrayList<>();
+    double provenGain;
+
+    RoundTrip last() {
+      return fits.getLast().trip;
     }
 
-    Run with(RoundTrip next) {
-      double newLeast = Math.max(least, Math.max(leastGain(first, next), leastGain(next, next)));
-      double newMost = Math.min(most, Math.min(mostGain(first, next), mostGain(last, next)));
-      return newLeast <= newMost ? new Run(first, next, trips + 1, newLeast, newMost) : from(next);
-    }
-
-    double provenGain() {
-      return trips < LEAST_TRIPS ? 0 : Math.clamp(0, least, most);
+    void add(RoundTrip next) {
+      fits.add(new Fit(next, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY));
+      fits.replaceAll(fit -> fit.with(next));
+      double least = Double.NEGATIVE_INFINITY;
+      double most = Double.POSITIVE_INFINITY;
+      int first = fits.size();
+      for (Fit fit : fits.reversed()) {
+        if (Math.max(least, fit.least) > Math.min(most, fit.most)) {
+          break;
+        }
+        least = Math.max(least, fit.least);
+        most = Math.min(most, fit.most);
+        first--;
+      }
+      fits.subList(0, first).clear();
+      provenGain = fits.size() < LEAST_TRIPS ? 0 : Math.clamp(0, least, most);
+      if (fits.size() > 2 * KEPT_AT_EACH_END) {
+        fits.remove(KEPT_AT_EACH_END);
+      }
     }
   }
 
@@ -46,20 +74,18 @@ final class ClockRates {
     if (trip.returnedNs() - trip.sentNs() < SHORTEST_TRIP_NS) {
       return;
     }
-    Run run = runsByNode.get(node);
-    if (run == null) {
-      runsByNode.put(node, Run.from(trip));
-    } else if (trip.sentNs() > run.last.sentNs()) {
-      runsByNode.put(node, run.with(trip));
+    Run run = runsByNode.computeIfAbsent(node, _ -> new Run());
+    if (run.fits.isEmpty() || trip.sentNs() > run.last().sentNs()) {
+      run.add(trip);
     }
   }
 
   /** The median clock's gain on the leader's. Of two middle ones, the nearer to the leader's. */
   double medianGain(long nowNs) {
-    runsByNode.values().removeIf(run -> nowNs - run.last.returnedNs() > FORGOTTEN_AFTER_NS);
+    runsByNode.values().removeIf(run -> nowNs - run.last().returnedNs() > FORGOTTEN_AFTER_NS);
     double[] gains =
         DoubleStream.concat(
-                DoubleStream.of(0), runsByNode.values().stream().mapToDouble(Run::provenGain))
+                DoubleStream.of(0), runsByNode.values().stream().mapToDouble(run -> run.provenGain))
             .sorted()
             .toArray();
     return Math.clamp(0, gains[(gains.length - 1) / 2], gains[gains.length / 2]);

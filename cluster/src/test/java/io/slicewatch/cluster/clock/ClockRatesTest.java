@@ -2,6 +2,7 @@ package io.slicewatch.cluster.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,5 +32,28 @@ class ClockRatesTest {
       rates.record(2, trip);
       assertThat(rates.medianGain(trip.returnedNs())).isZero();
     }
+  }
+
+  /** The first trip is slow, as a starting process makes it, and the others take 2 to 6 ms. */
+  @Test
+  void aDriftIsSoonProvedWhateverTheFirstTripWas() {
+    ClockRates rates = new ClockRates();
+    for (int second = 0; second < 200; second++) {
+      long sentNs = second * 1000L * MS;
+      long wayNs = second == 0 ? 100 * MS : (1 + second % 3) * MS;
+      long returnedNs = sentNs + 1000 * MS;
+      RoundTrip trip =
+          new RoundTrip(sentNs, slow(sentNs + wayNs), slow(returnedNs - wayNs), returnedNs);
+      rates.record(1, trip);
+      rates.record(2, trip);
+      assertThat(rates.medianGain(returnedNs) * 1e6)
+          .as("at %d s", second)
+          .isBetween(-800.0, second < 28 ? 0 : second < 100 ? -400.0 : -750.0);
+    }
+  }
+
+  /** A clock that loses 800 parts in a million from 20 s on. */
+  private static long slow(long ns) {
+    return ns - Math.max(0, ns - 20_000 * MS) / 1250;
   }
 }

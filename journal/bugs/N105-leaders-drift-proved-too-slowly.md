@@ -1,0 +1,16 @@
+# N105: a leader's drifting clock still shortened timers
+
+State: fixed
+
+**Found by** a model that checked the promises on real processes. The leader's monotonic clock ran 400 parts in a million fast, and the others as slow. 83 to 152 orders that were settled just inside 20 s were violations.
+
+**Cause.** Cluster time follows the median rate only as far as round trips prove it, and every trip was compared with the first. A log of the trips showed that the first had taken 100 ms, as a starting process makes it.
+So nothing was proved for 25 s, and half the drift only after 70 s. The simulator's first trip is as quick as any.
+
+**Fix.** Every pair of trips counts. When they no longer fit one rate, only the oldest are dropped, and not all.
+
+**Test.** `ClockRatesTest.aDriftIsSoonProvedWhateverTheFirstTripWas`. The tester's scenario gave 103 false violations just before the fix, and none in one run after it.
+
+**Cost.** The leader keeps up to 60 trips of each node.
+
+**Limits.** Until a drift is proved, time gains about as much as the quickest trips are uncertain, which was 2 to 3 ms under load. That is in no bound, though it is about the least that a deadline is allowed.
