@@ -15,8 +15,11 @@ import java.util.stream.DoubleStream;
  * fastest clock or slower than the slowest, which the allowance for drift relies on.
  */
 final class ClockRates {
-  /** A clock that stops once is not taken for a slow one, since it fits no rate this often. */
-  private static final int LEAST_TRIPS = 4;
+  /**
+   * A clock that stops once is not taken for a slow one. It takes three trips in a row to rule a
+   * rate out, and of this many, three are on one side of the stop.
+   */
+  private static final int LEAST_TRIPS = 5;
 
   /** A shorter trip, as in a burst of heartbeats, fits any rate. */
   private static final long SHORTEST_TRIP_NS = Duration.ofMillis(200).toNanos();

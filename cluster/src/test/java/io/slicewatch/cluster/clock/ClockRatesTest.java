@@ -34,6 +34,22 @@ class ClockRatesTest {
     }
   }
 
+  /** Each heartbeat is answered at once, so neighbouring trips set no upper limit. */
+  @Test
+  void norIsOneBetweenTwoTrips() {
+    for (int tripsBefore = 1; tripsBefore < 6; tripsBefore++) {
+      ClockRates rates = new ClockRates();
+      for (int second = 0; second < 10; second++) {
+        long sentNs = second * 1000L * MS;
+        long theirNs = sentNs + (second < tripsBefore ? 0 : 2600 * MS);
+        RoundTrip trip = new RoundTrip(sentNs, theirNs + MS, theirNs + 999 * MS, sentNs + 1000 * MS);
+        rates.record(1, trip);
+        rates.record(2, trip);
+        assertThat(rates.medianGain(trip.returnedNs())).isZero();
+      }
+    }
+  }
+
   /** The first trip is slow, as a starting process makes it, and the others take 2 to 6 ms. */
   @Test
   void aDriftIsSoonProvedWhateverTheFirstTripWas() {
