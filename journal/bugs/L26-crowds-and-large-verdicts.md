@@ -23,7 +23,7 @@ so in a real cluster exact events 1 ns apart were too.
 - Rules that use none of the crowd's main types go on with a view of their own types. For that, each page on disk keeps a tally of its types.
 - A rule that may have a race in the crowd gets a `crowded` gap, which unsettles order like one of a wrong clock. Twins compare no digests while it lasts.
 
-**Tests.** `InboxTest.aCrowdedInstantIsTakenInPiecesInTheOrderOfTheTrace` and `aWindowOfLargeEventsIsBoundedByItsBytes`, `CrowdsTest`, and
+**Tests.** `InboxTest.aCrowdedInstantIsTakenInPiecesInTheOrderOfTheTrace` and `aWindowOfLargeEventsIsBoundedByItsBytes`, `CrowdsTest`, `SmallHeapsTest.aCrowdIsAGapThatOutlivesARestartAndEndsWithADismissal`, and
 `InterruptionsTest.aSinkThatOverflowsStopsAStormAtOnce`.
 
 **Cost.** A new reason for a gap. It depends on a node's memory, so one twin may report a violation where the other reports a suspect. A burst

@@ -24,6 +24,7 @@ Some checks failed right runs, and were replaced:
 | No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power with a cut, a delay or a pause, or after two that left no node with the time |
 | An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
 | Posts of one client with one stamp are in the order of their sending | In seed 64000117 a failure under a `delayed` gap seemed to have no verdict. A client had given up on a `hold` in a paused node, and then sent the `capture` there. Both got one stamp, and their random incarnations put the `capture` first, so no step failed. Only a post that follows a 200 is promised an order. The guess that V21's fix had lost the verdict was wrong | A binding's verdicts must match the trace with such ties in one order or the other. The same history passes with that change alone |
+| Suspects may be sampled from when a mass loss truly began | In seed 70003470 a suspended source stamped its lost events 4 s early, so the loss and its sampling lay there | From the earlier of that and the source's own reading of the time |
 
 A model that had written none of this then read every changed test. It found 35 changes sound, and six that were looser than they need be. Five were tightened: a guess is excused only if
 no node had the time, a wait for a vouch only while no leader gave it, and a late gap only for the events that it overlaps. Two marks of fixed bugs went. The old seeds also run

@@ -290,6 +290,36 @@ final class Cases {
     return standingForReplay(binding, row, timeNs, 0).fromNs();
   }
 
+  /**
+   * How far a failing event's time may be off, as far as gaps go. Coming earlier changes nothing if
+   * it is still after every step of a row that no gap has touched.
+   */
+  long errorNs(@Nullable Instance row, Occasion.Event event) {
+    if (row == null || row.binding().mask() != shape.version.fullMask()) {
+      return event.errorNs();
+    }
+    Instance.Story story = row.story();
+    long timeNs = event.timeNs();
+    long lateNs = event.latestNs() - timeNs;
+    long marginNs = Math.max(lateNs, story.worstErrorNs());
+    boolean isExact =
+        event.earliestNs() > Math.max(story.enteredNs(), story.changedNs()) + story.worstErrorNs()
+            && standingForReplay(row.binding(), row, timeNs, marginNs).fromNs() > timeNs;
+    return isExact ? lateNs : event.errorNs();
+  }
+
+  /** Whether no event of a gap that starts after a binding's row opened can change that. */
+  boolean isDeafTo(Binding binding, Gap gap, long timeNs) {
+    Instance row = shape.isFlat() && !concern(binding) ? rowOf(binding) : null;
+    if (row == null || RuleShape.unsettlesOrder(gap)) {
+      return false;
+    }
+    long fromNs = gap.fromNs() - row.story().worstErrorNs();
+    int state = Standing.stateKnownBefore(row, fromNs);
+    return row.story().openedNs() < fromNs
+        && presumption.under(shape.hiddenBy(gap), state, 0, timeNs).isNone();
+  }
+
   /** Stores a case after an event at a time, until its next review. */
   void keep(Case doubt, long timeNs) {
     if (abandons(doubt)) {

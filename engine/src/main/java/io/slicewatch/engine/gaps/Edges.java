@@ -148,6 +148,11 @@ final class Edges {
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs) ? saving(timeNs, latestNs(binding, step)) : List.of();
+    if (!coming.isEmpty()
+        && !races().meetsOthers(step.id(VIOLATION, binding))
+        && !(step instanceof Occasion.Event event && hasRacer(binding, event))) {
+      coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
+    }
     for (Stretch gap : coming) {
       cause = join(cause, causeIn(gap));
     }

@@ -66,6 +66,35 @@ final class GapsInRacesTest extends StampedScenarios {
     assertThat(failuresAcrossMerge(DOOR)).hasSize(20).allMatch(each -> each.startsWith("suspect"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, violation", "2501, suspect"})
+  void aFailingEventsBoundMovesNoGapPastAnEarlierStep(int gapEndMs, String kind) {
+    gap("unlock", 1000, gapEndMs);
+    emit(2500, 1, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+    lifted(900);
+
+    assertThat(failures(DOOR)).containsExactly(kind + " 5000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"order, violation", "ship, suspect"})
+  void aGapInADeadlinesBoundSparesItOnlyIfItsTypesMatterInThatState(String type, String kind) {
+    emit(0, 400, "shop", "order");
+    gap(type, 10_100, 10_200);
+
+    assertThat(
+            failures(
+                """
+                event order(k: key) event ship(k: key)
+                rule r per k {
+                  state start   { on order -> waiting  on ship fail "no order" }
+                  state waiting { on ship -> done  after 10s fail "late" -> done }
+                }
+                """))
+        .containsExactly(kind + " 10000");
+  }
+
   @Test
   void aGapThatStartsWithinADeadlinesBoundMayHaveMetIt() {
     emit(0, 400, "shop", "order");

@@ -45,6 +45,12 @@ abstract class StampedScenarios {
     events.add(new Stamped(event, boundMs * MS, boundMs * MS, Tags.NONE));
   }
 
+  /** Says that the last event may be so much earlier than its time, as after a tag's lift. */
+  void lifted(int byMs) {
+    Stamped last = events.removeLast();
+    events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.tagNs()));
+  }
+
   /** Has the last event dropped. */
   void lost() {
     refusedNs.put(events.getLast(), events.getLast().timeNs());

@@ -148,7 +148,7 @@ final class RuleJudge {
     long lossNs =
         trace.events().stream()
             .filter(event -> !event.isAccepted())
-            .mapToLong(TrueEvent::earliestNs)
+            .mapToLong(this::earliestPlaceNs)
             .min()
             .orElse(Long.MAX_VALUE);
     long lost = trace.events().stream().filter(event -> !event.isAccepted()).count();
@@ -158,6 +158,13 @@ final class RuleJudge {
         Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
         firstGapNs(gap -> gap.cause() != Cause.SILENCE),
         massLossNs);
+  }
+
+  /** A source that was suspended stamps its events early, and their loss is placed there. */
+  private long earliestPlaceNs(TrueEvent lost) {
+    long readingNs = lost.emission().readingNs();
+    long behindNs = readingNs == 0 ? 0 : lost.timeNs() - scale.toTrueTime(readingNs);
+    return lost.earliestNs() - Math.max(0, behindNs);
   }
 
   private long firstGapNs(Predicate<History.PossibleGap> chosen) {

@@ -3,8 +3,11 @@ package io.slicewatch.simulator.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
@@ -92,6 +95,44 @@ class SmallHeapsTest {
 
       assertThat(rig.status(copy).rows()).isEqualTo(25_000);
       assertThat(host.disk().takeLongestRead()).isLessThan(5 << 20);
+    }
+  }
+
+  /** 100,000 events in one instant, each with a bound, are more than 32 MiB can sort together. */
+  @Test
+  void aCrowdIsAGapThatOutlivesARestartAndEndsWithADismissal() {
+    String rules =
+        """
+        event close(id: key) event use(id: key)
+        rule unused per id { expect no use after close }
+        """;
+    try (ShardRig rig = new ShardRig(rules, new Shape(3, 3, 1, 1, 256 << 20, SHAPE.sourceWait()))) {
+      Application source = rig.source("app", "close", "use");
+      IntStream.range(0, 100_000).forEach(i -> source.emit("close", Map.of("id", "c" + i)));
+      rig.run(5);
+      source.emit("close", Map.of("id", "later"));
+      rig.run(160);
+      for (ShardCopy copy : rig.copies()) {
+        rig.world.host(copy.node()).kill();
+        rig.cluster.boot(rig.world.host(copy.node()));
+        rig.run(20);
+      }
+      source.emit("use", Map.of("id", "c7"));
+      source.emit("use", Map.of("id", "later"));
+      rig.run(5);
+
+      assertThat(rig.inconclusive())
+          .allMatch(verdict -> verdict.gaps().getFirst().cause().equals("crowded"))
+          .filteredOn(Verdict::suspect)
+          .extracting(verdict -> verdict.binding().get("id"))
+          .containsExactly("c7");
+      assertThat(rig.violated("unused", "id")).containsExactly("later");
+
+      long gapId = Gap.parseId(rig.inconclusive().getLast().gaps().getFirst().id());
+      rig.operator.ask(rig.cluster.map().log(0).primary(), new LaneMessage.Dismiss(gapId), _ -> {});
+      rig.run(5);
+
+      assertThat(rig.violated("unused", "id")).containsExactly("later", "c7");
     }
   }
 

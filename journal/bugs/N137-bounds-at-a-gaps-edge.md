@@ -1,0 +1,16 @@
+# N137: error bounds let gaps spare steps that they could not have touched
+
+State: fixed
+
+**Found by** models: one read the fix of [V4](V4-races-at-the-edges-of-gaps.md), and one ran the simulator's seed 910192.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| An `open` that a tag had lifted by 0.9 s was a suspect, though the gap of `unlock` had ended 0.5 s before the `lock` | The replay widened each gap by the larger side of the failing event's bound, at both ends and for every step | If the event is after all of the row's steps even at its earliest, and no gap has touched the row, its early bound does not count |
+| The scout called a timeout a violation, and the engine a suspect | A gap that began within the deadline's bound held it back, though its types do nothing in that state. One that began earlier would not have | Such a gap counts only if its events can change that instance, or the step races |
+
+**Tests.** `GapsInRacesTest.aFailingEventsBoundMovesNoGapPastAnEarlierStep` and `aGapInADeadlinesBoundSparesItOnlyIfItsTypesMatterInThatState`, which fail without the fix.
+
+**Cost.** None.
+
+**What remains by design.** For a binding that a gap has touched, or that has no row, a bound still widens gaps at both ends.
