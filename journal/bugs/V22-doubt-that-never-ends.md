@@ -22,3 +22,5 @@ out of step for ever with no beat at all, and the binding's own events must be f
 **Left.** A parent that had an event in that first stretch stays in doubt. That is right for as long as it beats, and is kept if it stops, since to know that none of its children went on
 takes a record of each. A binding with a dropped event, a gap from before the upgrade, and a rule in which parents have instances stay in doubt too. A dismissal ends all of these.
 `DoubtLifetimeTest.andWhereTheBeatsHaveLongStopped` is the known bug.
+
+The two tests of rounding were seen to fail without their fix.
