@@ -285,7 +285,9 @@ final class Tracker {
           return;
         }
         if (event != null || row == null || !EarlierStarts.failAlike(cases, row)) {
-          reckon(cases.open(binding, row, timeNs, event == null ? 0 : cases.errorNs(row, event)), event);
+          reckon(
+              cases.open(binding, row, timeNs, event == null ? 0 : cases.errorNs(row, event)),
+              event);
         }
       }
     }
