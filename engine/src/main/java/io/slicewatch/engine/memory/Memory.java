@@ -63,9 +63,8 @@ public final class Memory {
     ALL.asSlice(address, length).fill((byte) 0);
   }
 
-  /** Copies at least a word. */
   public static void copy(long from, long to, int length) {
-    if (length > SHORT_COPY_BYTES) {
+    if (length < Long.BYTES || length > SHORT_COPY_BYTES) {
       MemorySegment.copy(ALL, from, ALL, to, length);
       return;
     }

@@ -8,6 +8,26 @@ import org.junit.jupiter.api.Test;
 
 class MemoryTest {
   @Test
+  void aCopyOfAnyLengthTouchesNothingBesideItsTarget() {
+    try (Slabs slabs = new Slabs()) {
+      long from = slabs.address(slabs.allocate());
+      long to = from + 300;
+      byte[] ones = new byte[200];
+      Arrays.fill(ones, (byte) 1);
+      Memory.write(from, ones, 0, ones.length);
+      for (int length = 0; length <= 150; length++) {
+        Memory.zero(to, 200);
+
+        Memory.copy(from + 16, to + 16, length);
+
+        byte[] expected = new byte[200];
+        Arrays.fill(expected, 16, 16 + length, (byte) 1);
+        assertThat(Memory.matches(to, expected, 0, 200)).as("length %d", length).isTrue();
+      }
+    }
+  }
+
+  @Test
   void valuesOfEveryLengthAreCopiedWholeAndDifferInAnyByte() {
     try (Slabs slabs = new Slabs()) {
       long address = slabs.address(slabs.allocate()) + 3;
