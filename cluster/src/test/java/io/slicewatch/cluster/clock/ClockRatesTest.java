@@ -42,7 +42,8 @@ class ClockRatesTest {
       for (int second = 0; second < 10; second++) {
         long sentNs = second * 1000L * MS;
         long theirNs = sentNs + (second < tripsBefore ? 0 : 2600 * MS);
-        RoundTrip trip = new RoundTrip(sentNs, theirNs + MS, theirNs + 999 * MS, sentNs + 1000 * MS);
+        RoundTrip trip =
+            new RoundTrip(sentNs, theirNs + MS, theirNs + 999 * MS, sentNs + 1000 * MS);
         rates.record(1, trip);
         rates.record(2, trip);
         assertThat(rates.medianGain(trip.returnedNs())).isZero();
