@@ -13,6 +13,7 @@ State: partly fixed
 | One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
 | A step could be both the scout's violation and a suspect | It breaks `SCOUT_AGREES`, which [V23](V23-violation-or-suspect-by-chance.md) has fixed |
 | Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
+| `RacesPropertyTest` gave all events one bound in rules that store times | Gone. `StoredTimes` has made it needless, and 2,500 seeds pass without it |
 | Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |
 
 Some checks failed right runs, and were replaced:
@@ -40,4 +41,4 @@ the whole trace, with no handover. A step of a live instance that breaks both mu
 - Seed 63000155 has a suspect where the oracle demands a violation. That is [N130](N130-proofs-through-readers.md).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
-- `RacesPropertyTest`'s single bound for rules that store times, and `faultcheck`'s failing of a lawful mass loss, were not looked at.
+- `faultcheck`'s failing of a lawful mass loss was not looked at.

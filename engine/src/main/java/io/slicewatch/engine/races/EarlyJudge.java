@@ -38,7 +38,7 @@ public final class EarlyJudge {
       return false;
     }
     long cutNs = engine.cutNs(rule);
-    List<SliceEvent> events = kept.storedTimes().mark(binding, slice(binding, known));
+    List<SliceEvent> events = kept.storedTimes().mark(binding, slice(binding, known), cutNs);
     RacedBinding start = kept.start(engine, binding);
     SliceReplay replay =
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs), false);

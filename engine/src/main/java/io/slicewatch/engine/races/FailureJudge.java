@@ -37,9 +37,11 @@ final class FailureJudge {
   private final Engine engine;
   private final Slices slices;
   private final Map<Key, Slice> longSlices = new HashMap<>();
+  private final long cutNs;
   private int rememberedEvents;
 
-  FailureJudge(Engine engine, Slices slices) {
+  FailureJudge(Engine engine, Slices slices, long cutNs) {
+    this.cutNs = cutNs;
     this.engine = engine;
     this.slices = slices;
   }
@@ -109,7 +111,7 @@ final class FailureJudge {
           new Slice(
               matches,
               new Margins(
-                  races.steps(), races.storedTimes().mark(binding, slices.events(matches))));
+                  races.steps(), races.storedTimes().mark(binding, slices.events(matches), cutNs)));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {

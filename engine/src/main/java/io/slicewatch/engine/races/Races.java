@@ -143,7 +143,7 @@ public final class Races implements Lookahead, VerdictSink {
     search.searchRaced(doubting);
     long untilNs = replay(search, slices, cutNs, horizonNs);
     if (untilNs > cutNs) {
-      startJudging(rules, new FailureJudge(engine, slices));
+      startJudging(rules, new FailureJudge(engine, slices, cutNs));
       gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
       hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
       search.picking.forEach(races -> engine.askGaps(races.rule().index()));
@@ -192,7 +192,7 @@ public final class Races implements Lookahead, VerdictSink {
           engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
           StoredTimes stored = ofRule(route.rule().index()).storedTimes();
           if (stored.isNeeded()) {
-            stored.note(route, block, event);
+            stored.note(route, block, event, stretch.cutNs());
           }
         }
       }

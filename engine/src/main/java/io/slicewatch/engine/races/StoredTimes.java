@@ -49,7 +49,10 @@ final class StoredTimes {
   /** Whether a state can be entered with a deadline that counts from an earlier step's time. */
   final boolean decidesDeadlines;
 
-  /** The map holds, for each error that a binding has stored, the last time that it did. */
+  /**
+   * The map holds, for each error that a binding has stored, the last time that it did, and the last
+   * before that stretch. An interrupted rule's failures are judged after all of it has been noted.
+   */
   StoredTimes(RuleVersion rule, BindingMap map) {
     this.rule = rule;
     this.map = map;
@@ -152,22 +155,26 @@ final class StoredTimes {
     return !storing.isEmpty();
   }
 
-  /** Takes note of an event that the rule's rows have been given. */
-  void note(Route route, EventBlock block, int event) {
+  /** Takes note of an event that the rule's rows have been given, after a cut. */
+  void note(Route route, EventBlock block, int event, long cutNs) {
     int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
     if (errorNs > USUAL_ERROR_NS && storing.get(route.trigger())) {
       Binding binding = Binding.of(route, block, event);
-      Map<Integer, Long> lastNsByError = new TreeMap<>();
-      read(binding, lastNsByError);
-      lastNsByError.put(errorNs, block.timeNs(event));
-      ByteBuffer out = ByteBuffer.allocate(lastNsByError.size() * (Integer.BYTES + Long.BYTES));
-      lastNsByError.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
+      Map<Integer, Long> old = new TreeMap<>();
+      Map<Integer, Long> latest = new TreeMap<>();
+      read(binding, cutNs, old);
+      read(binding, Long.MAX_VALUE, latest);
+      latest.put(errorNs, block.timeNs(event));
+      latest.values().removeIf(lastNs -> lastNs <= cutNs);
+      ByteBuffer out = ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
+      old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
+      latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
       map.put(binding, out.array(), Times.plus(block.timeNs(event), memoryNs));
     }
   }
 
   /** Returns a binding's events, each with the worst error of a time that it may meet. */
-  List<SliceEvent> mark(Binding binding, List<SliceEvent> events) {
+  List<SliceEvent> mark(Binding binding, List<SliceEvent> events, long cutNs) {
     if (!isNeeded()) {
       return events;
     }
@@ -176,7 +183,7 @@ final class StoredTimes {
         .mapToInt(Route::mask)
         .filter(mask -> map.size() > 0 && (mask & ~binding.mask()) == 0)
         .distinct()
-        .forEach(mask -> read(binding.project(mask), lastNsByError));
+        .forEach(mask -> read(binding.project(mask), cutNs, lastNsByError));
     List<SliceEvent> marked = new ArrayList<>(events.size());
     for (SliceEvent event : events) {
       int worstNs = 0;
@@ -196,11 +203,15 @@ final class StoredTimes {
     return marked;
   }
 
-  private void read(Binding binding, Map<Integer, Long> lastNsByError) {
+  private void read(Binding binding, long untilNs, Map<Integer, Long> lastNsByError) {
     byte[] bytes = map.get(binding);
     for (ByteBuffer in = ByteBuffer.wrap(bytes == null ? new byte[0] : bytes);
         in.hasRemaining(); ) {
-      lastNsByError.merge(in.getInt(), in.getLong(), Math::max);
+      int errorNs = in.getInt();
+      long lastNs = in.getLong();
+      if (lastNs <= untilNs) {
+        lastNsByError.merge(errorNs, lastNs, Math::max);
+      }
     }
   }
 

@@ -48,12 +48,6 @@ final class RacesPropertyTest {
         lastBySource.put(event.source(), next);
       }
       endNs = trueNs + 40 * given.tickNs;
-      if (given.text.contains("= time")) {
-        // A time that a variable holds is taken to be as exact as the events that follow it.
-        int widestNs =
-            stamped.stream().mapToInt(e -> Math.max(e.earlyNs(), e.lateNs())).max().orElseThrow();
-        stamped.replaceAll(each -> new Stamped(each.event(), widestNs, widestNs, each.tagNs()));
-      }
     }
 
     private Stamped stamp(TraceEvent event, int mostErrorNs, Map<String, Stamped> lastBySource) {

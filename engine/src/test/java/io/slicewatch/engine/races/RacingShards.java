@@ -38,6 +38,7 @@ final class RacingShards {
   private final List<String> sources;
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
+  private boolean isInterrupted;
 
   /** Logs events, in each source's order, as entries of up to {@code entryEvents}. */
   RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents) {
@@ -77,6 +78,12 @@ final class RacingShards {
     shard.runTo(log.size(), Long.MAX_VALUE);
     finish(shard);
     return this;
+  }
+
+  /** Does the same, and interrupts each rule as often as it can. */
+  RacingShards interrupted() {
+    isInterrupted = true;
+    return whole();
   }
 
   /** Runs engines that restart from their snapshots, and split, at random. */
@@ -166,8 +173,11 @@ final class RacingShards {
         long frontierNs = log.get(next++).frontierNs;
         for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs(); ) {
           cutsNs = cutsNs();
+          engine.startTurn(1, _ -> isInterrupted);
           inbox.advance(
               TraceSink.of(engine), rule -> stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
+          engine.startTurn(Integer.MAX_VALUE, _ -> false);
+          engine.interrupted().stream().forEach(engine::resume);
           inbox.release(engine::cutNs, Long.MAX_VALUE);
         }
       }

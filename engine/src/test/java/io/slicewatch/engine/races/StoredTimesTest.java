@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,5 +40,18 @@ final class StoredTimesTest extends StampedScenarios {
             failures(
                 "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 3s }"))
         .containsExactly(kind + " " + lastMs);
+  }
+
+  @Test
+  void anEventDoesNotMeetTheTimeThatItStoresItself() {
+    emit(1000, 0, "a", "attempt");
+    emit(1001, 0, "a", "attempt");
+    emit(4700, 0, "a", "attempt");
+    emit(4885, 50, "b", "attempt");
+
+    assertThat(
+            failures(
+                "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 4s }"))
+        .containsExactly("violation 4700", "violation 4885");
   }
 }
