@@ -166,6 +166,9 @@ final class Case {
 
   /** Lets the instances that an event with some parameters can reach be anything at all. */
   void blur(int mask, @Nullable Cause cause) {
+    if (cause != null && cause.fromNs() > nextNs) {
+      leeway = leeway.racingUntil(cause.untilNs());
+    }
     Belief[] anything = shape.anything.at(nextNs);
     for (int level = 0; level < possible.length; level++) {
       if (RuleShape.inside(mask, shape.levels[level])) {
@@ -216,7 +219,7 @@ final class Case {
           new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
       possible = new Belief[met.length];
       Arrays.setAll(
-          possible, level -> met[level].widened(event.errorNs()).keeping(timeline::allows));
+          possible, level -> met[level].widened(event.errorNs()).keeping(possibleAt(timeline, event.earliestNs())));
     }
   }
 
@@ -360,13 +363,18 @@ final class Case {
       possible = drift.carry(possible);
       mayHaveFailed |= drift.mayHaveFailed();
       for (int level = 0; level < possible.length; level++) {
-        possible[level] = possible[level].keeping(timeline::allows);
+        possible[level] = possible[level].keeping(possibleAt(timeline, untilNs));
       }
       nextNs = timersUntilNs + 1;
       if (untilNs == timeNs) {
         return;
       }
     }
+  }
+
+  /** A world may also rest on a gap that is about to start. */
+  private Predicate<Cause> possibleAt(Timeline timeline, long timeNs) {
+    return cause -> (timeNs <= leeway.racingNs() && cause.untilNs() >= timeNs) || timeline.allows(cause);
   }
 
   private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {

@@ -148,9 +148,11 @@ final class Drift {
   private void tryTimer(
       World world, long earliestNs, int level, Belief[] visited, List<Visit> visits) {
     long lowNs = Math.max(earliestNs, world.deadlineNs().low());
-    long highNs = Math.min(timersUntilNs, world.deadlineNs().high());
+    // An event may have come just before a timer, by their error bounds, and left it overdue.
+    boolean isOverdue = world.deadlineNs().high() < fromNs;
+    long highNs = isOverdue ? lowNs : Math.min(timersUntilNs, world.deadlineNs().high());
     if (lowNs <= highNs) {
-      boolean loops = shape.loopsByTimers(world.state());
+      boolean loops = shape.loopsByTimers(world.state()) && lowNs <= timersUntilNs;
       follow(
           Step.TIMER,
           world,

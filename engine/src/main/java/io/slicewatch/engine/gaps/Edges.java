@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -18,16 +19,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So where the two meet, the binding may be in any state from then on, until its later steps
  * tell which. They meet where events race whose order may matter in what a gap left, and where a
- * gap may have acted on what another order left. A gap that starts just after a failing step may
+ * gap may have acted on what another order left. A gap that starts just after a step may
  * also hold an event that came first.
  */
 final class Edges {
   /** The hidden events that may have spared a step, and those of their gaps that start after it. */
   record Sparing(Cause cause, List<Stretch> coming) {}
 
+  /** A gap that so soon follows another of its types, as in a mass loss, has no start of its own. */
+  private static final long SEQUEL_NS = 3L * Protocol.MAX_ERROR_NS;
+
   private final Cases cases;
   private final Ledger ledger;
   private final Supplier<RaceFacts> races;
+
+  /** The time of the last notice, and the horizon for which {@link #isStartNear} holds. */
+  private long noticeNs = Long.MIN_VALUE;
+
+  private long knownForNs = Long.MIN_VALUE;
+  private boolean isStartNear;
 
   Edges(Cases cases, Ledger ledger, Supplier<RaceFacts> races) {
     this.cases = cases;
@@ -37,6 +47,57 @@ final class Edges {
 
   RaceFacts races() {
     return races.get();
+  }
+
+  /** Call this at each notice, and when the rule is edited. */
+  void reconsider(long nowNs) {
+    noticeNs = Math.max(noticeNs, nowNs);
+    knownForNs = Long.MIN_VALUE;
+    isStartNear = false;
+  }
+
+  /** Whether a step before the next notice may have a {@link #startWithin} its bound. */
+  boolean isStartNear() {
+    long horizonNs = races().horizonNs();
+    if (horizonNs != knownForNs) {
+      knownForNs = horizonNs;
+      long afterNs = Math.max(Math.max(races().cutNs(), noticeNs), cases.shape().version.fromNs());
+      long nextNs = saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
+      isStartNear = startWithin(afterNs, Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS))) != null;
+    }
+    return isStartNear;
+  }
+
+  /** The first events of the gaps that start after a step's stamp, but within its bound. */
+  @Nullable Cause startWithin(long timeNs, long latestNs) {
+    if (latestNs <= timeNs || !ledger.startsAnyAfter(timeNs)) {
+      return null;
+    }
+    return saving(timeNs, latestNs).stream()
+        .filter(gap -> !RuleShape.unsettlesOrder(gap.gap()))
+        .map(gap -> new Cause(cases.shape().hiddenBy(gap.gap()), gap.atNs(), gap.atNs()))
+        .filter(start -> !isSequel(start))
+        .reduce(Cause::join)
+        .orElse(null);
+  }
+
+  private boolean isSequel(Cause start) {
+    for (long rest = start.types(); rest != 0; rest &= rest - 1) {
+      long fromNs = start.fromNs() - SEQUEL_NS;
+      if (!cases.timeline.allows(new Cause(Long.lowestOneBit(rest), fromNs, start.fromNs()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Lets a gap that starts within the bound of a row's deadline have come before that. */
+  void beforeTimer(Instance row, Case.TimerListener listener) {
+    long timeNs = row.deadlineNs();
+    Cause coming = startWithin(timeNs, Value.later(timeNs, row.story().enteredErrorNs()));
+    if (coming != null) {
+      blurUnder(row.binding(), timeNs, coming, listener);
+    }
   }
 
   /** Whether an event may have met another instance than the trace's order gives it. */
@@ -96,13 +157,15 @@ final class Edges {
     Binding binding = races().takeSettlement();
     Cause cause = bearingOnOtherOrders(binding, timeNs);
     if (cause != null) {
-      cases
-          .matching(binding, timeNs, 0, true, listener)
-          .drain((_, doubt) -> {
-            doubt.blur(binding.mask(), cause);
-            cases.keep(doubt, timeNs);
-          });
+      blurUnder(binding, timeNs, cause, listener);
     }
+  }
+
+  private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
+    cases.matching(binding, timeNs, 0, true, listener).drain((_, doubt) -> {
+      doubt.blur(binding.mask(), cause);
+      cases.keep(doubt, timeNs);
+    });
   }
 
   /** The hidden events that may have touched a binding by a time, if any may. */
@@ -177,7 +240,7 @@ final class Edges {
       boolean onlyHastens =
           (types & shape.savingTypes()) == 0
               && !RuleShape.unsettlesOrder(gap.gap())
-              && afterNs < shape.version.drainFromNs();
+              && gap.atNs() <= shape.version.drainFromNs();
       if (types != 0 && shape.writers.length > 0 && !onlyHastens && gap.gap().fromNs() <= untilNs) {
         gaps.add(gap);
       }

@@ -378,9 +378,7 @@ final class Judge implements Case.TimerListener {
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
-            && (cases.timeline.spares(binding, Objects.requireNonNull(decision.cause()))
-                || cases.canOnlyHaveHastened(
-                    Objects.requireNonNull(decision.cause()), draft.timeNs())))) {
+            && savesNothing(Objects.requireNonNull(decision.cause()), binding, draft.timeNs()))) {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
@@ -402,6 +400,12 @@ final class Judge implements Case.TimerListener {
       sink.accept(
           inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
     }
+  }
+
+  private boolean savesNothing(Cause hidden, Binding binding, long stepNs) {
+    return !cases.timeline.allows(hidden)
+        || cases.timeline.spares(binding, hidden)
+        || cases.canOnlyHaveHastened(hidden, stepNs);
   }
 
   /** Dismissing such a gap says that it is over, not that nothing happened in it. */

@@ -37,10 +37,10 @@ final class Tracker {
   private final Hindsight hindsight;
 
   /**
-   * By whether there are cases, marks, quiet and an overflow. Good until the gaps or the program
+   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the program
    * change.
    */
-  private final @Nullable Interest[] interests = new Interest[16];
+  private final @Nullable Interest[] interests = new Interest[32];
 
   private boolean isQuiet;
   private boolean isOverflowing;
@@ -66,13 +66,15 @@ final class Tracker {
       cases.setShape(new RuleShape(rule));
       // Whatever names the old version keeps its whole program in memory.
       dueRow = null;
+      edges.reconsider(Long.MIN_VALUE);
       Arrays.fill(interests, null);
     }
   }
 
   Interest interest() {
     // A race may open a case at any step.
-    boolean hasCases = cases.table.size() > 0 || (marker.isNeeded() && edges.races().hasAny());
+    boolean isStartNear = edges.isStartNear();
+    boolean hasCases = cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
       return Interest.IDLE;
     }
@@ -80,16 +82,17 @@ final class Tracker {
         (hasCases ? 1 : 0)
             + (marker.hasMarks() ? 2 : 0)
             + (isQuiet ? 4 : 0)
-            + (isOverflowing ? 8 : 0);
+            + (isOverflowing ? 8 : 0)
+            + (isStartNear ? 16 : 0);
     Interest interest = interests[index];
     if (interest == null) {
-      interest = chooseSteps(hasCases);
+      interest = chooseSteps(hasCases, isStartNear);
       interests[index] = interest;
     }
     return interest;
   }
 
-  private Interest chooseSteps(boolean hasCases) {
+  private Interest chooseSteps(boolean hasCases, boolean isStartNear) {
     RuleShape shape = cases.shape();
     boolean isNeeded = marker.isNeeded();
     boolean[] events = new boolean[shape.version.rule().triggers().size()];
@@ -109,7 +112,7 @@ final class Tracker {
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
-    for (int state = 0; state < timers.length && isNeeded; state++) {
+    for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
       timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
     }
     int fullMask = shape.version.fullMask();
@@ -118,7 +121,8 @@ final class Tracker {
         untraced,
         timers,
         (trigger, hash) ->
-            !shape.isFull(trigger)
+            isStartNear
+                || !shape.isFull(trigger)
                 || cases.table.mayConcern(fullMask, hash)
                 || edges.races().mayConcern(hash),
         isOverflowing);
@@ -187,11 +191,13 @@ final class Tracker {
       marker.partial(event, true);
     }
     boolean opensAll = isPartialWriter && !shape.isFlat() && marker.isNeeded();
-    if (!marker.isNeeded() && cases.table.size() == 0) {
+    Cause coming = shape.isWriter(trigger) ? edges.startWithin(timeNs, event.latestNs()) : null;
+    if (!marker.isNeeded() && cases.table.size() == 0 && coming == null) {
       return;
     }
     Binding binding = event.binding();
     boolean hasRival = edges.hasRival(binding, event);
+    opensAll |= coming != null;
     opensAll |=
         hasRival
             && (isPartialWriter
@@ -210,6 +216,9 @@ final class Tracker {
         if (event.hasErrorBound()) {
           doubt.allowForGapsAround(timeline, event);
           losses.allowForLateEventsAround(doubt, event);
+        }
+        if (coming != null) {
+          doubt.blur(shape.mask(trigger), coming);
         }
         cases.keep(doubt, timeNs);
       });
@@ -255,6 +264,7 @@ final class Tracker {
   void beforeTimer(Instance row) {
     reach(row.deadlineNs());
     dueRow = row;
+    edges.beforeTimer(row, judge);
     if (!presumption.isExact()) {
       cases.openDueParents(row);
     }
@@ -410,6 +420,7 @@ final class Tracker {
   }
 
   private void reachNotice(long atNs) {
+    edges.reconsider(atNs);
     reach(atNs);
     cases.marks.tidy(atNs);
   }

@@ -37,7 +37,7 @@ final class FailureJudge {
   private final Engine engine;
   private final Slices slices;
   private final Map<Key, Slice> longSlices = new HashMap<>();
-  private final long cutNs;
+  final long cutNs;
   private int rememberedEvents;
 
   FailureJudge(Engine engine, Slices slices, long cutNs) {

@@ -20,6 +20,16 @@ public final class RaceFacts {
     this.judge = judge;
   }
 
+  /** The stretch starts after this time. */
+  public long cutNs() {
+    return judge == null ? Long.MIN_VALUE : judge.cutNs;
+  }
+
+  /** Every step of the stretch has truly happened by this time, or none has an error bound. */
+  public long horizonNs() {
+    return races == null ? Long.MIN_VALUE : races.horizonNs;
+  }
+
   /** Whether any binding may be in a race. */
   public boolean hasAny() {
     return races != null && races.picked.size() > 0;

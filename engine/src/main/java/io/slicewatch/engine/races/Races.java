@@ -129,6 +129,7 @@ public final class Races implements Lookahead, VerdictSink {
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule(rule);
       races.forgetStretch();
+      races.horizonNs = horizonNs;
       races.mayMeetGaps = !engine.gaps().interest(rule).isIdle();
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
@@ -146,7 +147,7 @@ public final class Races implements Lookahead, VerdictSink {
       startJudging(rules, new FailureJudge(engine, slices, cutNs));
       gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
       hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
-      search.picking.forEach(races -> engine.askGaps(races.rule().index()));
+      rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
       if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
         Stretch given = new Stretch(cutNs, untilNs, horizonNs);
         whenApplied = () -> noteBadTimes(around, rules, given);

@@ -45,6 +45,8 @@ final class RuleRaces {
   /** Whether a gap may bear on this stretch. */
   boolean mayMeetGaps;
 
+  long horizonNs;
+
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
    */

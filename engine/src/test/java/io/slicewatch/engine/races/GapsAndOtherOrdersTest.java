@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +131,26 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
         .containsExactly(kind + " " + ms);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7010, suspect", "7500, violation"})
+  void andThenHaveEndedAnInstanceThatIgnoredTheEvent(int ms, String kind) {
+    gap("a", 2000, 2100);
+    emit(3950, 50, "one", "c");
+    emit(ms, 50, "one", "a");
+    emit(9000, 50, "two", "use");
+
+    assertThat(
+            failures(
+                """
+                event a(k: key) event c(k: key) event use(k: key, j: key)
+                rule r per k, j {
+                  state start { on a -> shut }
+                  state shut  { on c -> shut  on use fail "shut"  after 3s -> done }
+                }
+                """))
+        .containsExactly(kind + " 9000");
+  }
+
   /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */
   @ParameterizedTest
   @CsvSource({"1, suspect", "10, violation"})
@@ -199,7 +218,6 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("V4")
   void aGapThatStartsJustAfterALeaseEndedMayHaveRenewedIt() {
     emit(0, 50, "one", "a");
     gap("h", 4020, 4100);
@@ -215,6 +233,27 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
                     }
                     """))
         .containsExactly("suspect 7000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4020, suspect", "4200, violation"})
+  void orHaveComeBeforeAnEventThatWasIgnored(int gapMs, String kind) {
+    emit(0, 2, "one", "a");
+    emit(4000, 50, "two", "b");
+    gap("h", gapMs, 4300);
+    emit(7000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start    { on a -> asked }
+                      state asked    { on h -> approved  on use fail "early" }
+                      state approved { on b -> done      on use fail "early" }
+                    }
+                    """))
+        .containsExactly(kind + " 7000");
   }
 
   @Test
