@@ -159,6 +159,7 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
+    tracker.cases.lull.refused(dropped);
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
         tellOfLate(dropped, drop);
@@ -473,6 +474,7 @@ public final class Doubts implements GapHooks {
       int rule = tracker.cases.shape().version.index();
       out.writeVarint(rule);
       tracker.write(out);
+      tracker.cases.lull.write(out);
     }
     overhangs.write(out);
     return out.toArray();
@@ -513,6 +515,7 @@ public final class Doubts implements GapHooks {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
+      tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
       if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(

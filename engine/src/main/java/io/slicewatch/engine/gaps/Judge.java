@@ -361,6 +361,7 @@ final class Judge implements Case.TimerListener {
    */
   void release(long nowNs) {
     heldBack.release(
+        cases.shape(),
         cause -> edges.awaitsGap(cause, nowNs),
         held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
@@ -404,7 +405,7 @@ final class Judge implements Case.TimerListener {
 
   private boolean savesNothing(Cause hidden, Binding binding, long stepNs) {
     return !cases.timeline.allows(hidden)
-        || cases.timeline.spares(binding, hidden)
+        || cases.timeline.spares(binding, stepNs, hidden, cases.shape())
         || cases.canOnlyHaveHastened(hidden, stepNs);
   }
 
