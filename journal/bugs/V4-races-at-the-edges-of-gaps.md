@@ -28,12 +28,14 @@ steps narrow that as they do after a late event. The worlds rest on the gap, so 
 | Two writers race while a gap or a drop bears on the binding | Anything, after each of them (`Edges.inAnyOrder`) |
 | A gap comes while orders disagree about the instance. This was the commonest | The replay tells when they are about to agree again. Anything, from then (`Edges.settle`) |
 | An event is within the bounds of a deadline that only a gap or a drop started | The timer fires on both sides of it (`Case.meet`) |
+| A gap starts within the bound of an event or a deadline, which may leave no row | Anything, resting on the gap that is about to start (`Edges.startWithin`) |
 
-**Tests.** `GapsInRacesTest`, `GapsAndOtherOrdersTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. The search now
-finds one false violation in 85,000 cases, of the kind that is left.
+**Tests.** `GapsInRacesTest`, `GapsAndOtherOrdersTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. With the first three
+rows the search found two false violations in 110,000 cases, and with the last, one in 30,000 more. All three are fixed, and are among the tests.
 
 **Cost.** In that search, where nearly every case has both a race and a gap, 3% of the violations became suspects. Under a gap a binding that
-races has a case, and a rule with races in a stretch shows all its timers to the reasoning about gaps. A stored case has optional fields at
+races has a case, so its events take three to four times as long (37 µs against 12, on a busy machine).
+A rule with races in a stretch shows all its timers to the reasoning about gaps. So does one in whose stretch a gap starts, with all its events. A stored case has optional fields at
 its end, so old snapshots are read.
 
 **What failed.**
@@ -41,7 +43,11 @@ its end, so old snapshots are read.
 - Leaving out writers that commute in some state missed most races: two events that a state ignores commute there. They must commute in all.
 - A replay may run past its stretch, and kept what it had come to. A settlement out there was lost in one twin, and their digests differed (seed 81000201).
 - A drop's uncertain worlds made a suspect silent, since the binding had been reported once. It is now news again.
+- A timer that was let fire after an event never did fire if the event was ignored, since it was overdue by then.
 - Rejected on paper: putting the gap's worlds into the search for races. Its suspects are final, so a gap that proved empty would have released nothing.
 
-**Left.** A gap that starts within the bound of an earlier step which leaves no row, such as the timer that ends a lease, is not tried before
-that step. It matters only if the gap's events cannot start an instance themselves. `aGapThatStartsJustAfterALeaseEndedMayHaveRenewedIt` is the known bug.
+**Left.** The narrow cases in `docs/semantics.md`, of which the search has shown none.
+
+- A gap that starts under 3 s after another of its types is not tried before earlier steps. The pieces of a mass loss would give a case to every event near one, just when the node is overloaded.
+- A mark keeps no bound, so an event that only a mark remembers has that of the row and of the failing step. `anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap` is the known bug.
+- Overflows in another order, and stored times with bounds under 4 ms, are as they were.

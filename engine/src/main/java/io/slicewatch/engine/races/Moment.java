@@ -29,6 +29,11 @@ record Moment(long timeNs, Span possible, Span racing) {
         : new Moment(laterNs, possible.plus(laterNs - timeNs), racing.plus(laterNs - timeNs));
   }
 
+  /** This moment, if it may be off by at least so much. */
+  Moment widenedTo(long errorNs) {
+    return timeNs == Timer.NEVER ? this : new Moment(timeNs, possible.hull(Span.around(timeNs, errorNs)), racing);
+  }
+
   /** Any moment up to the last that this may be. */
   Moment orEarlier() {
     return possible.equals(Span.NEVER) ? this : anyUpTo(timeNs, possible.lastNs());

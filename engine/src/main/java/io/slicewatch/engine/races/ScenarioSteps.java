@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.BitSet;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
@@ -35,6 +36,7 @@ final class ScenarioSteps {
 
   private final Variables declared;
   private final Glimpse glimpse;
+  private final BitSet storingInPlace;
 
   /** The glimpse is scratch space, which all rules of an engine may share. */
   ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
@@ -48,6 +50,7 @@ final class ScenarioSteps {
     this.hasRoughSums = commutation.hasRoughSums();
     this.declared = rule.variables();
     this.glimpse = glimpse;
+    this.storingInPlace = StoredTimes.storingInPlace(rule.written());
     this.frame = glimpse.frame;
     frame.fresh(declared);
     this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
@@ -121,11 +124,16 @@ final class ScenarioSteps {
     return event.errorNs() + Math.max(usualNs, event.storedErrorNs());
   }
 
-  /** Whether the error in its time could make an event take another line. */
+  /** Whether the error in its time could make an event take another line, or move a deadline. */
   boolean dependsOnClock(Scenario trace, SliceEvent event) {
-    return commutation.isSteeredByTime(event.trigger())
-        && !event.isLost()
-        && event(trace, event, event.span()).size() > 1;
+    return !event.isLost()
+        && (storesBadTime(event)
+            || (commutation.isSteeredByTime(event.trigger())
+                && event(trace, event, event.span()).size() > 1));
+  }
+
+  private boolean storesBadTime(SliceEvent event) {
+    return storingInPlace.get(event.trigger()) && event.errorNs() > StoredTimes.USUAL_ERROR_NS;
   }
 
   /** Takes an event as the rows do: with one outcome, and not at all if it was lost. */
@@ -137,7 +145,16 @@ final class ScenarioSteps {
 
   /** Returns what an event may make of a scenario, given a span in which it races with any step. */
   List<Scenario> event(Scenario scenario, SliceEvent event, Span racing) {
-    return event(scenario, event, new Moment(event.timeNs(), event.timerStart(), racing));
+    Scenario met = scenario;
+    // A timer hands its own bound on to the deadline that it computes from the stored time.
+    for (int level = 0; storesBadTime(event) && level <= scenario.top(); level++) {
+      InstanceState own = scenario.instances()[level];
+      if (own.isLive() && mayChange(event, level, own)) {
+        Moment deadline = own.deadline().widenedTo(event.errorNs());
+        met = met.with(level, new InstanceState(own.state(), own.variables(), deadline));
+      }
+    }
+    return event(met, event, new Moment(event.timeNs(), event.timerStart(), racing));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {

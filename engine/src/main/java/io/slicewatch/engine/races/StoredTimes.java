@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
@@ -91,6 +92,20 @@ final class StoredTimes {
         line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
       }
     }
+  }
+
+  /** The triggers that can store a deadline's time while another timer goes on running. */
+  static BitSet storingInPlace(Rule text) {
+    List<Transition> all = text.states().stream().flatMap(s -> s.transitions().stream()).toList();
+    Set<Expr> times = timesInDeadlines(text, all);
+    BitSet triggers = new BitSet();
+    text.states().stream()
+        .filter(state -> state.after().stream().anyMatch(line -> line.target() >= 0))
+        .flatMap(state -> state.on().stream())
+        .filter(line -> line.target() == Line.STAY && line.assignments().stream().anyMatch(set -> times.contains(set.variable())))
+        .flatMap(line -> line.triggers().stream())
+        .forEach(trigger -> triggers.set(text.triggers().indexOf(trigger)));
+    return triggers;
   }
 
   /** The parts of a state's computed deadline. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -149,6 +150,28 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
                 }
                 """))
         .containsExactly(kind + " 9000");
+  }
+
+  @Test
+  @KnownBug("V4")
+  void anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap() {
+    emit(0, 1, "one", "a");
+    gap("h", 1000, 2000);
+    emit(5000, 400, "two", "b");
+    emit(7200, 1, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start   { on a -> shut }
+                      state shut    { on h -> granted  on use fail "shut" }
+                      state granted { on b -> open     on use fail "shut" }
+                      state open    { after 2s -> shut }
+                    }
+                    """))
+        .containsExactly("suspect 7200");
   }
 
   /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */

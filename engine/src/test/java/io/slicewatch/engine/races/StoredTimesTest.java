@@ -42,6 +42,27 @@ final class StoredTimesTest extends StampedScenarios {
         .containsExactly(kind + " " + lastMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6100, suspect", "7000, violation"})
+  void inADeadlineThatATimerStartsLater(long paidMs, String kind) {
+    emit(0, 1, "shop", "order");
+    emit(1000, 400, "post", "bill");
+    emit(paidMs, 1, "bank", "pay");
+
+    assertThat(
+            failures(
+                """
+                event order(k: key) event bill(k: key) event pay(k: key)
+                rule paid per k {
+                  var billed: int = 0
+                  state start   { on order set billed = time -> billing }
+                  state billing { on bill set billed = time  after 3s -> due }
+                  state due     { on pay -> done  at billed + 5s fail "unpaid" -> done }
+                }
+                """))
+        .containsExactly(kind + " 6000");
+  }
+
   @Test
   void anEventDoesNotMeetTheTimeThatItStoresItself() {
     emit(1000, 0, "a", "attempt");
