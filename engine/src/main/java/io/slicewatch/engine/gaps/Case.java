@@ -219,7 +219,11 @@ final class Case {
           new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
       possible = new Belief[met.length];
       Arrays.setAll(
-          possible, level -> met[level].widened(event.errorNs()).keeping(possibleAt(timeline, event.earliestNs())));
+          possible,
+          level ->
+              met[level]
+                  .widened(event.errorNs())
+                  .keeping(possibleAt(timeline, event.earliestNs())));
     }
   }
 
@@ -374,7 +378,8 @@ final class Case {
 
   /** A world may also rest on a gap that is about to start. */
   private Predicate<Cause> possibleAt(Timeline timeline, long timeNs) {
-    return cause -> (timeNs <= leeway.racingNs() && cause.untilNs() >= timeNs) || timeline.allows(cause);
+    return cause ->
+        (timeNs <= leeway.racingNs() && cause.untilNs() >= timeNs) || timeline.allows(cause);
   }
 
   private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {

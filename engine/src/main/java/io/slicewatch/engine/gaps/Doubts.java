@@ -84,7 +84,10 @@ public final class Doubts implements GapHooks {
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);
-      tracker = tracker == null && startsGapInStretch(rule) ? tracker(engine.program().rule(rule)) : tracker;
+      tracker =
+          tracker == null && startsGapInStretch(rule)
+              ? tracker(engine.program().rule(rule))
+              : tracker;
       Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
       return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
@@ -95,7 +98,9 @@ public final class Doubts implements GapHooks {
     RuleVersion version = engine.program().rule(rule);
     return isGapComing(rule)
         && engine.cutNs(rule) < version.untilNs()
-        && !ledger.starting(version, engine.cutNs(rule), engine.races().facts(rule).horizonNs()).isEmpty();
+        && !ledger
+            .starting(version, engine.cutNs(rule), engine.races().facts(rule).horizonNs())
+            .isEmpty();
   }
 
   /** Whether a step that is still to come may fail within its error bound of a gap's start. */

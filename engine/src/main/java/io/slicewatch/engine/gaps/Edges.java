@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.races.RaceFacts;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So where the two meet, the binding may be in any state from then on, until its later steps
  * tell which. They meet where events race whose order may matter in what a gap left, and where a
- * gap may have acted on what another order left. A gap that starts just after a step may
- * also hold an event that came first.
+ * gap may have acted on what another order left. A gap that starts just after a step may also hold
+ * an event that came first.
  */
 final class Edges {
   /** The hidden events that may have spared a step, and those of their gaps that start after it. */
   record Sparing(Cause cause, List<Stretch> coming) {}
 
-  /** A gap that so soon follows another of its types, as in a mass loss, has no start of its own. */
+  /**
+   * A gap that so soon follows another of its types, as in a mass loss, has no start of its own.
+   */
   private static final long SEQUEL_NS = 3L * Protocol.MAX_ERROR_NS;
 
   private final Cases cases;
@@ -62,8 +64,11 @@ final class Edges {
     if (horizonNs != knownForNs) {
       knownForNs = horizonNs;
       long afterNs = Math.max(Math.max(races().cutNs(), noticeNs), cases.shape().version.fromNs());
-      long nextNs = saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
-      isStartNear = startWithin(afterNs, Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS))) != null;
+      long nextNs =
+          saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
+      isStartNear =
+          startWithin(afterNs, Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS)))
+              != null;
     }
     return isStartNear;
   }
@@ -162,10 +167,12 @@ final class Edges {
   }
 
   private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
-    cases.matching(binding, timeNs, 0, true, listener).drain((_, doubt) -> {
-      doubt.blur(binding.mask(), cause);
-      cases.keep(doubt, timeNs);
-    });
+    cases
+        .matching(binding, timeNs, 0, true, listener)
+        .drain((_, doubt) -> {
+          doubt.blur(binding.mask(), cause);
+          cases.keep(doubt, timeNs);
+        });
   }
 
   /** The hidden events that may have touched a binding by a time, if any may. */

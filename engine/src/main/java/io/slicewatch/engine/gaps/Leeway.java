@@ -8,7 +8,8 @@ import io.slicewatch.engine.ByteWriter;
  *
  * @param errorNs the worst of them, and so how far any of its deadlines may be off
  * @param firedNs the last deadline that a plain world passed while dropped events had it astray
- * @param racingNs the last event that raced had happened by then, or the gap that a step raced with had begun
+ * @param racingNs the last event that raced had happened by then, or the gap that a step raced with
+ *     had begun
  */
 record Leeway(long errorNs, long firedNs, long racingNs) {
   static final Leeway NONE = new Leeway(0, Long.MIN_VALUE, Long.MIN_VALUE);

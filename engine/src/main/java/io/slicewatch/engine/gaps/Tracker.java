@@ -37,8 +37,8 @@ final class Tracker {
   private final Hindsight hindsight;
 
   /**
-   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the program
-   * change.
+   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
+   * program change.
    */
   private final @Nullable Interest[] interests = new Interest[32];
 
@@ -74,7 +74,8 @@ final class Tracker {
   Interest interest() {
     // A race may open a case at any step.
     boolean isStartNear = edges.isStartNear();
-    boolean hasCases = cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
+    boolean hasCases =
+        cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
       return Interest.IDLE;
     }

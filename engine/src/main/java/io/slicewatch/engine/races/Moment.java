@@ -31,7 +31,9 @@ record Moment(long timeNs, Span possible, Span racing) {
 
   /** This moment, if it may be off by at least so much. */
   Moment widenedTo(long errorNs) {
-    return timeNs == Timer.NEVER ? this : new Moment(timeNs, possible.hull(Span.around(timeNs, errorNs)), racing);
+    return timeNs == Timer.NEVER
+        ? this
+        : new Moment(timeNs, possible.hull(Span.around(timeNs, errorNs)), racing);
   }
 
   /** Any moment up to the last that this may be. */

@@ -129,7 +129,10 @@ final class Replays {
   private List<SliceEvent> events(Binding binding) {
     return races
         .storedTimes()
-        .mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())), stretch.cutNs());
+        .mark(
+            binding,
+            slices.events(slices.after(races.rule(), binding, stretch.cutNs())),
+            stretch.cutNs());
   }
 
   private SharedSlice share(List<SliceEvent> events) {

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.BitSet;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
@@ -13,6 +12,7 @@ import io.slicewatch.rules.program.Timer;
 import io.slicewatch.rules.program.Variables;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;

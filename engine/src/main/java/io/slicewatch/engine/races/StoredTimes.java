@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.program.Line;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
@@ -11,6 +10,7 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
@@ -51,8 +51,9 @@ final class StoredTimes {
   final boolean decidesDeadlines;
 
   /**
-   * The map holds, for each error that a binding has stored, the last time that it did, and the last
-   * before that stretch. An interrupted rule's failures are judged after all of it has been noted.
+   * The map holds, for each error that a binding has stored, the last time that it did, and the
+   * last before that stretch. An interrupted rule's failures are judged after all of it has been
+   * noted.
    */
   StoredTimes(RuleVersion rule, BindingMap map) {
     this.rule = rule;
@@ -102,7 +103,9 @@ final class StoredTimes {
     text.states().stream()
         .filter(state -> state.after().stream().anyMatch(line -> line.target() >= 0))
         .flatMap(state -> state.on().stream())
-        .filter(line -> line.target() == Line.STAY && line.assignments().stream().anyMatch(set -> times.contains(set.variable())))
+        .filter(line ->
+            line.target() == Line.STAY
+                && line.assignments().stream().anyMatch(set -> times.contains(set.variable())))
         .flatMap(line -> line.triggers().stream())
         .forEach(trigger -> triggers.set(text.triggers().indexOf(trigger)));
     return triggers;
@@ -181,7 +184,8 @@ final class StoredTimes {
       read(binding, Long.MAX_VALUE, latest);
       latest.put(errorNs, block.timeNs(event));
       latest.values().removeIf(lastNs -> lastNs <= cutNs);
-      ByteBuffer out = ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
+      ByteBuffer out =
+          ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
       old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
       latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
       map.put(binding, out.array(), Times.plus(block.timeNs(event), memoryNs));

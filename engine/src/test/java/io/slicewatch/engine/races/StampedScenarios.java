@@ -75,7 +75,9 @@ abstract class StampedScenarios {
   List<String> failures(String rules) {
     Program program = Program.of(RuleSet.compile(rules));
     List<String> whole = failures(shards(program, events.size()).whole());
-    assertThat(failures(shards(program, events.size()).interrupted())).as("if interrupted").isEqualTo(whole);
+    assertThat(failures(shards(program, events.size()).interrupted()))
+        .as("if interrupted")
+        .isEqualTo(whole);
     for (int seed = 0; seed < SHAKES; seed++) {
       long stepNs = endMs * MS / (seed % 2 == 0 ? 50 : 500);
       assertThat(failures(shards(program, 1).shaken(new SplittableRandom(seed), stepNs)))
