@@ -55,7 +55,7 @@ class Spool {
       fs.writeSync(this.drops, Buffer.alloc(16));
       this.log = this.create('0.log');
       const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
-      const header = { version: 1, source, incarnation: name, events, boot };
+      const header = { version: 2, source, incarnation: name, events, boot };
       fs.writeFileSync(this.file('draft'), JSON.stringify(header));
       fs.renameSync(this.file('draft'), this.file('source.json'));
     } catch (error) {

@@ -10,6 +10,7 @@ State: fixed
 | A body or a TLS handshake took over 1 s | A post was dated from its last byte | It is dated from its first, or from the start of the handshake that it followed. The sweep waits for it meanwhile |
 | A post was pipelined behind one whose answer was held back | The connection was not read until that answer | It is read until the next request has begun, which is then dated and waited for |
 | A node that was still joining answered 503, and the retry was stamped as new | No lane waits for a node before the map names its process | A process keeps posts for its first 3 s, until it is ready, so they keep their times. One that then reaches judged time is late news, as in [N4](N4-bound-reaches-judged-time.md) |
+| A post waited in the port of a node whose join took 3 s, and was dated from when it was read. A model found this in reviewing the row above | The port opens before the join, and arrivals were watched only after it | That time is a stall. So is the wait of a TLS handshake that is read just after any stall |
 
 The same change dates no post before the last answer on its connection. After a stall of the port, posts that followed one another used to race (part of V25).
 

@@ -131,7 +131,7 @@ class Spool:
 
     def _write_header(self, source: str, events: list[str]) -> None:
         header = {
-            "version": 1,
+            "version": 2,
             "source": source,
             "incarnation": self._folder.name,
             "events": events,

@@ -146,7 +146,6 @@ public final class Node {
             port.greetings(),
             (untilNs, turnedAway) ->
                 runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
-    arrivals.start(port.loop());
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
@@ -161,7 +160,9 @@ public final class Node {
             },
             HttpBudget.forNode(self.memoryBytes()),
             arrivals);
-    port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
+    Port.Services services = new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard);
+    arrivals.start(port.loop(), port.openedNs());
+    port.serve(services);
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",
         self.id(),

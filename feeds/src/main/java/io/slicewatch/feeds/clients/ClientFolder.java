@@ -21,9 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class ClientFolder {
   static final String HEADER = "source.json";
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   private static final String SEGMENT = ".log";
-  private static final String IN_HOSTS_LANE = "with-host";
   private static final String WATCHED = "watched";
   private static final String TYPE = "type-";
   private static final String LOST = "lost-";
@@ -32,7 +31,12 @@ final class ClientFolder {
   private static final byte[] GAP = "gap ".getBytes(US_ASCII);
 
   /** What an emitter says of itself. {@code boot} tells whose monotonic clock its moments are. */
-  record Header(int version, String source, String incarnation, List<String> events, String boot) {}
+  record Header(int version, String source, String incarnation, List<String> events, String boot) {
+    /** A source's lane must never change, and agents of earlier releases may have had version 1. */
+    boolean isInHostsLane() {
+      return version > 1;
+    }
+  }
 
   /** A line of the log. {@code next} is the position after it. */
   sealed interface Line {
@@ -200,17 +204,6 @@ final class ClientFolder {
         Files.deleteIfExists(fileOf(segment));
       }
     }
-  }
-
-  /**
-   * Whether its source is in its host's lane, which is so unless an agent of an earlier release has
-   * put it in that of its name. Call this before the first batch.
-   */
-  boolean settleInHostsLane() throws IOException {
-    if (!isWatched()) {
-      Files.write(path.resolve(IN_HOSTS_LANE), new byte[0]);
-    }
-    return Files.exists(path.resolve(IN_HOSTS_LANE));
   }
 
   /** Tells the emitter that the cluster waits for it. */

@@ -68,7 +68,7 @@ final class ClientRelay {
       IntSupplier shareBytes)
       throws IOException {
     this.header = folder.header();
-    if (header.version() != ClientFolder.VERSION) {
+    if (header.version() > ClientFolder.VERSION) {
       throw new IOException("its emitter is of a newer version than this agent");
     }
     this.folder = folder;
@@ -77,7 +77,7 @@ final class ClientRelay {
     this.newcomers = newcomers;
     this.shareBytes = shareBytes;
     this.host = Files.readString(HOST_NAME).strip();
-    this.home = folder.settleInHostsLane() ? header.boot() : null;
+    this.home = header.isInHostsLane() ? header.boot() : null;
     this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
     // If an earlier agent got further, the cluster answers with its position.
     this.position = folder.firstPosition();

@@ -33,6 +33,7 @@ class ClientRelayTest implements Nodes {
   private long position = RelayBatch.NO_POSITION;
   private Predicate<RelayBatch> killsAgent = _ -> false;
   private int mostBytes = Integer.MAX_VALUE;
+  private int version = 1;
   private int shareBytes = 1 << 20;
 
   @BeforeEach
@@ -127,10 +128,9 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
-  void aNewLogGoesToItsHostsLaneAndTheNextAgentKeepsItThere() throws Exception {
-    killsAgent = batch -> batch.header().closes();
-    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
-    killsAgent = _ -> false;
+  void aLogGoesToItsHostsLane() throws Exception {
+    version = 2;
+    writeHeader(ClockFiles.boot());
 
     run();
 
@@ -138,9 +138,7 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
-  void oneThatAnEarlierReleaseRelayedStaysInTheLaneOfItsName() throws Exception {
-    Files.createFile(folder.resolve("watched"));
-
+  void oneThatAnEarlierAgentMayHaveBegunStaysInTheLaneOfItsName() throws Exception {
     run();
 
     assertThat(taken).isNotEmpty().allMatch(batch -> batch.header().log().home() == null);
@@ -195,10 +193,10 @@ class ClientRelayTest implements Nodes {
     Files.writeString(
         folder.resolve("source.json"),
         """
-        {"version": 1, "source": "app", "incarnation": "00000000000000a1", "events": ["hold"],
+        {"version": %d, "source": "app", "incarnation": "00000000000000a1", "events": ["hold"],
          "boot": "%s"}
         """
-            .formatted(boot));
+            .formatted(version, boot));
   }
 
   private void emit() throws IOException {

@@ -10,10 +10,11 @@ import java.time.Duration;
  * still gets the others at once.
  */
 final class Pacing {
-  /** Pagers take about two calls a second. */
   static final Duration SHORTEST_PAUSE = Duration.ofMillis(500);
 
+  /** Chat services take one call a second. */
   private static final Duration BETWEEN_NOTIFICATIONS = Duration.ofSeconds(1);
+  private static final Duration WHILE_HALVING = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
   /** After this many failures in a row, the notification may be what the receiver fails on. */
@@ -52,7 +53,7 @@ final class Pacing {
     }
     failures = 0;
     newFailures = 0;
-    pause = backlog.holdsRefused() ? SHORTEST_PAUSE : BETWEEN_NOTIFICATIONS;
+    pause = BETWEEN_NOTIFICATIONS;
   }
 
   /** Tells whether the notification is set aside. Otherwise it must be tried again as it is. */
@@ -60,18 +61,26 @@ final class Pacing {
     boolean wasReached = failure.status != PostFailure.UNREACHABLE;
     int count = wasReached && backlog.isRetryingLoneFailures() ? ++loneFailures : ++failures;
     boolean isNew = !backlog.isRetrying();
-    boolean mayPassAsItIs = isNew && !backlog.holdsRefused() && failures < FAILURES_TO_DIVIDE;
+    boolean isLikeOthers = backlog.holdsRefused() && failure.mayRecurForThisBody();
+    boolean mayPassAsItIs = isNew && !isLikeOthers && failures < FAILURES_TO_DIVIDE;
     if (!wasReached || (mayPassAsItIs && !failure.isRefusal())) {
       pause = backOff(failures);
       return false;
     }
     backlog.refused(String.valueOf(failure.getMessage()), failure.blamesContent());
-    int prompt = failure.mayRecurForThisBody() ? PROMPT_REFUSALS : 0;
-    backlog.restUntil(nowNanos + backOff(count - prompt).toNanos());
+    boolean isPrompt = failure.mayRecurForThisBody();
+    backlog.restUntil(nowNanos + rest(count, isPrompt).toNanos());
     if (isNew) {
-      backlog.holdNewUntil(nowNanos + backOff(++newFailures - prompt).toNanos());
+      backlog.holdNewUntil(nowNanos + rest(++newFailures, isPrompt).toNanos());
     }
-    pause = SHORTEST_PAUSE;
+    pause = isPrompt ? WHILE_HALVING : SHORTEST_PAUSE;
     return true;
+  }
+
+  private static Duration rest(int count, boolean isPrompt) {
+    if (!isPrompt) {
+      return backOff(count);
+    }
+    return count <= PROMPT_REFUSALS ? WHILE_HALVING : backOff(count - PROMPT_REFUSALS);
   }
 }

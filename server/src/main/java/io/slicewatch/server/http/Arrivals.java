@@ -82,7 +82,7 @@ public final class Arrivals {
 
     /** The next request has begun with the bytes that were read last, unless it had before. */
     void begin(boolean mayBePost) {
-      beganNs = hasBegun ? beganNs : earlier(chunkNs, greetings.take(channel).orElse(chunkNs));
+      beganNs = hasBegun ? beganNs : earlier(chunkNs, greetings.take(channel).stream().map(Arrivals.this::beforeStall).findAny().orElse(chunkNs));
       hasBegun = true;
       if (mayBePost) {
         incoming.add(this);
@@ -182,8 +182,12 @@ public final class Arrivals {
     this.listener = listener;
   }
 
-  /** Starts to tick on the loop that serves HTTP. */
-  public void start(EventLoop loop) {
+  /**
+   * Starts to tick on the loop that serves HTTP, just before it does. The time since the port was
+   * opened is a stall, since posts may have waited in it.
+   */
+  public void start(EventLoop loop, long openedNs) {
+    tickNs = tickBeforeNs = stallStartNs = backlogEndNs = openedNs;
     var _ = loop.scheduleWithFixedDelay(this::tick, 0, TICK_NS, NANOSECONDS);
   }
 
@@ -206,6 +210,11 @@ public final class Arrivals {
     return nowNs - backlogEndNs < 0
         ? stallStartNs
         : nowNs - Math.min(waitedNs(channel, nowNs), nowNs - tickBeforeNs);
+  }
+
+  /** A handshake that was read just after a stall may have waited through it. */
+  private long beforeStall(long greetedNs) {
+    return greetedNs - backlogEndNs < 0 ? earlier(stallStartNs, greetedNs) : greetedNs;
   }
 
   void answered(Arrival arrival, int status) {
@@ -251,7 +260,8 @@ public final class Arrivals {
     tickBeforeNs = tickNs;
     tickNs = nowNs;
     long untilNs = nowNs - backlogEndNs < 0 ? stallStartNs : tickBeforeNs;
-    untilNs = greetings.earliestNs(nowNs - SWEEP_PATIENCE_NS, untilNs);
+    long greetedNs = greetings.earliestNs(nowNs - SWEEP_PATIENCE_NS, nowNs);
+    untilNs = earlier(untilNs, beforeStall(greetedNs));
     incoming.removeIf(request -> nowNs - request.beganNs >= SWEEP_PATIENCE_NS);
     for (Incoming request : incoming) {
       untilNs = earlier(untilNs, request.beganNs);

@@ -31,6 +31,7 @@ public final class Port implements AutoCloseable {
   private static final int BACKLOG = 16_384;
 
   private final IoLoop loop = new IoLoop("port");
+  private final long openedNs = System.nanoTime();
   private final Greetings greetings = new Greetings();
   private final int cores;
   private final Seats seats;
@@ -84,6 +85,11 @@ public final class Port implements AutoCloseable {
 
   public Greetings greetings() {
     return greetings;
+  }
+
+  /** No connection was made before this. */
+  public long openedNs() {
+    return openedNs;
   }
 
   public int number() {

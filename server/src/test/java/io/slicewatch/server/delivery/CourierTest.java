@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -158,10 +159,13 @@ class CourierTest implements VerdictLog {
         });
     store(violation(1));
     start("webhook", "");
-    failed.take();
+    for (int tries = 0; tries < 4; tries++) {
+      failed.take();
+    }
     store(violation(2));
 
-    assertThat(bodies.take().findValuesAsString("order")).containsExactly("o-2");
+    // The pause that follows a fourth failure is 4 s.
+    assertThat(bodies.poll(3500, TimeUnit.MILLISECONDS)).as("the later verdict").isNotNull();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +68,24 @@ class PacingTest {
 
     assertThat(delayNs).hasSize(90);
     assertThat(calls).isLessThan(rules / 2);
+  }
+
+  @Test
+  void aReceiverThatTakesOneCallASecondRecoversFromAnOutage() {
+    rules = 10;
+    run(90, 6, _ -> 503);
+    long[] takenNs = {0};
+
+    run(
+        90,
+        70,
+        _ -> {
+          assertThat(nowNs - takenNs[0]).isGreaterThanOrEqualTo(SECOND);
+          takenNs[0] = nowNs;
+          return OK;
+        });
+
+    assertThat(delayNs).hasSize(90);
   }
 
   private void run(int mostStored, int untilSecond, ToIntFunction<List<Integer>> receiver) {

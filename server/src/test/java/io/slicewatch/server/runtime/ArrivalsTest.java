@@ -10,6 +10,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.Route;
+import io.slicewatch.server.net.Port;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.testing.KnownBug;
@@ -17,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -52,6 +54,20 @@ class ArrivalsTest {
 
       assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
       assertThat(sweptNs - beganNs).isNegative();
+    }
+  }
+
+  @Test
+  void soIsOneThatWaitedInThePortWhileItsNodeJoined() throws Exception {
+    Port port = TestNode.open(0);
+    try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number())) {
+      send(client, POST);
+      long beganNs = pauseFromTheMiddle();
+      Route events = new Route("POST", "/v1/events", null, 100, this::take);
+
+      try (var _ = new TestNode(folder, 1, 0, port, null, List.of(events))) {
+        assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
+      }
     }
   }
 

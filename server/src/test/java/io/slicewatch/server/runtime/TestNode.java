@@ -53,9 +53,16 @@ final class TestNode implements AutoCloseable {
       @Nullable Guard guard,
       List<Route> routes)
       throws IOException {
-    port =
-        new Port(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber), 1, OPEN_FILES);
+    this(folder, clusterId, id, open(portNumber), guard, routes);
+  }
+
+  static Port open(int number) throws IOException {
+    return new Port(new InetSocketAddress(InetAddress.getLoopbackAddress(), number), 1, OPEN_FILES);
+  }
+
+  TestNode(Path folder, long clusterId, int id, Port port, @Nullable Guard guard, List<Route> routes)
+      throws IOException {
+    this.port = port;
     disk = new FileDisk(folder.resolve("node-" + id), (_, cause) -> failures.add(cause));
     runtime =
         new NodeRuntime(
@@ -73,13 +80,9 @@ final class TestNode implements AutoCloseable {
               }
               sweptNs = untilNs;
             });
-    arrivals.start(port.loop());
-    port.serve(
-        new Port.Services(
-            runtime.peers(),
-            runtime.listeners(),
-            new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals)::install,
-            guard));
+    HttpService http = new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals);
+    arrivals.start(port.loop(), port.openedNs());
+    port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
   }
 
   String endpoint() {
