@@ -17,4 +17,8 @@ In the one that cut the key out, alerts were up to 103 s late, and three pieces 
 so the load explains a part. Each piece still scans the whole donor, since rows are not stored in the order of their positions.
 `MemoryUseTest.theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk` shows that, and is marked as expected to fail.
 
+It was run once more, on four cores of a shared machine. All 400 probes were reported, the latest after 97 s. The control, with the same cut in eight and the instances in memory, gave 7.7 s.
+So the disk is the cause, and the cut does get on: 15 of the 16 new copies ran at the end. By reading, each of them has its donor read all its idle rows from disk, on the thread that checks, and four at a time.
+Giving donations a smaller share of that thread would only put off the relief of a donor that is overloaded already. One scan must serve all the pieces, which needs their pages staged on disk, since they fetch at their own pace. That was not built.
+
 **Cost.** A donation takes more round trips. Not measured.

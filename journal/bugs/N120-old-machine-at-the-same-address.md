@@ -11,7 +11,7 @@ State: fixed
 **Fix.** A hello between nodes carries its folder's ID, so a second process is known by that too, and exits with 3. The folder that the map lists always wins, so a successor that was paused keeps its place.
 The map lists another folder only once that process has echoed a pulse, which proves that the address leads to it.
 
-**Test.** `UpAndNodeTest.aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops`, which failed without the folder's check. The first script passes. No test covers the paused successor.
+**Test.** `UpAndNodeTest.aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops`, which failed without the folder's check. The first script passes. On real processes the successor also kept its place through a pause and a restart, in one run of each. No test covers those.
 
 **Cost.** Eight bytes in a hello, and one more round trip before a new folder is admitted.
 

@@ -23,6 +23,7 @@ A logged gap lies at the lane's end, after the events that the empty copy must j
 
 **Tests.** `VouchesTest.shardsGoOnFromACopyThatIsOlderThanTheLastTrim`, `RestoredNodeTest`, `ForgottenStateTest` and `LaneTest.noEventIsTakenAtAnOffsetThatShardsHavePassed`. Each part of the fix was taken out
 in turn, and one of them failed. The first drafts of four tests passed without their part, and were replaced. The first script passes, with snapshots of 25 s and of 5 s.
+A throwaway test passed on 200 seeds, with 3 to 5 nodes, parents, a move under way, a paused third node and the lost node's return.
 
 **Cost.** A flag for each copy in the map, a number for each lane in a checkpoint's header, and a reason for gaps. After such a vouch there are two or three `vanished` gaps in place of one, even if the disk was not old,
 and one twin of each shard fetches a state. While a `vanished` or `forgotten` gap counts, twins that differ for another reason are not reported.
