@@ -45,6 +45,12 @@ abstract class StampedScenarios {
     events.add(new Stamped(event, boundMs * MS, boundMs * MS, Tags.NONE));
   }
 
+  /** Says that the last event may be so much earlier than its time, as after a tag's lift. */
+  void lifted(int byMs) {
+    Stamped last = events.removeLast();
+    events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.tagNs()));
+  }
+
   /** Has the last event dropped. */
   void lost() {
     refusedNs.put(events.getLast(), events.getLast().timeNs());
@@ -69,6 +75,9 @@ abstract class StampedScenarios {
   List<String> failures(String rules) {
     Program program = Program.of(RuleSet.compile(rules));
     List<String> whole = failures(shards(program, events.size()).whole());
+    assertThat(failures(shards(program, events.size()).interrupted()))
+        .as("if interrupted")
+        .isEqualTo(whole);
     for (int seed = 0; seed < SHAKES; seed++) {
       long stepNs = endMs * MS / (seed % 2 == 0 ? 50 : 500);
       assertThat(failures(shards(program, 1).shaken(new SplittableRandom(seed), stepNs)))

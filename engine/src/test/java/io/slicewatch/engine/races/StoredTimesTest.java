@@ -2,6 +2,7 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,5 +40,39 @@ final class StoredTimesTest extends StampedScenarios {
             failures(
                 "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 3s }"))
         .containsExactly(kind + " " + lastMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6100, suspect", "7000, violation"})
+  void inADeadlineThatATimerStartsLater(long paidMs, String kind) {
+    emit(0, 1, "shop", "order");
+    emit(1000, 400, "post", "bill");
+    emit(paidMs, 1, "bank", "pay");
+
+    assertThat(
+            failures(
+                """
+                event order(k: key) event bill(k: key) event pay(k: key)
+                rule paid per k {
+                  var billed: int = 0
+                  state start   { on order set billed = time -> billing }
+                  state billing { on bill set billed = time  after 3s -> due }
+                  state due     { on pay -> done  at billed + 5s fail "unpaid" -> done }
+                }
+                """))
+        .containsExactly(kind + " 6000");
+  }
+
+  @Test
+  void anEventDoesNotMeetTheTimeThatItStoresItself() {
+    emit(1000, 0, "a", "attempt");
+    emit(1001, 0, "a", "attempt");
+    emit(4700, 0, "a", "attempt");
+    emit(4885, 50, "b", "attempt");
+
+    assertThat(
+            failures(
+                "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 4s }"))
+        .containsExactly("violation 4700", "violation 4885");
   }
 }
