@@ -160,7 +160,8 @@ public final class Node {
             },
             HttpBudget.forNode(self.memoryBytes()),
             arrivals);
-    Port.Services services = new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard);
+    Port.Services services =
+        new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard);
     arrivals.start(port.loop(), port.openedNs());
     port.serve(services);
     LOG.info(

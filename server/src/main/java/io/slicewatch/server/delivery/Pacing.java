@@ -14,6 +14,7 @@ final class Pacing {
 
   /** Chat services take one call a second. */
   private static final Duration BETWEEN_NOTIFICATIONS = Duration.ofSeconds(1);
+
   private static final Duration WHILE_HALVING = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 

@@ -82,7 +82,15 @@ public final class Arrivals {
 
     /** The next request has begun with the bytes that were read last, unless it had before. */
     void begin(boolean mayBePost) {
-      beganNs = hasBegun ? beganNs : earlier(chunkNs, greetings.take(channel).stream().map(Arrivals.this::beforeStall).findAny().orElse(chunkNs));
+      beganNs =
+          hasBegun
+              ? beganNs
+              : earlier(
+                  chunkNs,
+                  greetings.take(channel).stream()
+                      .map(Arrivals.this::beforeStall)
+                      .findAny()
+                      .orElse(chunkNs));
       hasBegun = true;
       if (mayBePost) {
         incoming.add(this);

@@ -60,7 +60,8 @@ final class TestNode implements AutoCloseable {
     return new Port(new InetSocketAddress(InetAddress.getLoopbackAddress(), number), 1, OPEN_FILES);
   }
 
-  TestNode(Path folder, long clusterId, int id, Port port, @Nullable Guard guard, List<Route> routes)
+  TestNode(
+      Path folder, long clusterId, int id, Port port, @Nullable Guard guard, List<Route> routes)
       throws IOException {
     this.port = port;
     disk = new FileDisk(folder.resolve("node-" + id), (_, cause) -> failures.add(cause));
@@ -80,7 +81,8 @@ final class TestNode implements AutoCloseable {
               }
               sweptNs = untilNs;
             });
-    HttpService http = new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals);
+    HttpService http =
+        new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals);
     arrivals.start(port.loop(), port.openedNs());
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
   }
