@@ -26,10 +26,12 @@ Later seeds showed that a second leap used up the time of an open trial, and tha
 
 **Ideas that were dropped.** Holding the clock back over every leap, or counting every leap in its error, would close the holes below. Both turn each long collection of garbage into wide bounds and gaps.
 
-**Left,** all for a jump of every clock of a machine:
+**Left:**
 
-- With only two nodes running, a leader's jump of under 100 ms, or under 250 ms if it is busy, is believed. `ClockJumpsTest.andSoItIsWhileOnlyTwoNodesRun` shows it, and is expected to fail. So is one of under 5 ms, with any number.
+- With only two nodes running, a jump of the leader's every clock by under 100 ms, or under 250 ms if it is busy, is believed. `ClockJumpsTest.andSoItIsWhileOnlyTwoNodesRun` shows it, and is expected to fail. So is one of under 5 ms, with any number.
 - Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds.
+- With no faults but those of clocks, kills and pauses, 5 of 150 seeds failed. Three were needless `clock` gaps, and one of those is mended: a restarted node objected to a leader that was still catching up. Excusing a catch-up by the leader's own uptime only put another off by half a second, and was dropped. In the other two, one node's monotonic clock both stopped and jumped between two looks at its uptime, so only the
+  difference was seen. That lost 313 ms in one, and in the other put time 33 ms ahead, which gave a false violation. Neither was fixed, and they have no scripted test. `simulator/run --faults MONOTONIC_JUMP,SUSPENSION,CLOCK_JUMP,KILL,PAUSE` finds such seeds.
 - A clock never goes back, so the node takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.
 
 ## Why no design can know

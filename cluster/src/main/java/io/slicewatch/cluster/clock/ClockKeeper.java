@@ -54,6 +54,7 @@ public final class ClockKeeper {
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
   private int upsets;
+  private long upsetAtNs;
 
   /** What cluster time gains on this node's clock, as a share of the time that passes. */
   private double gain;
@@ -71,6 +72,7 @@ public final class ClockKeeper {
     this.clock = clock;
     this.self = self;
     this.upsets = clock.upsets();
+    this.upsetAtNs = nowNs;
     this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
     this.lean = new Lean(nowNs);
@@ -134,7 +136,10 @@ public final class ClockKeeper {
       errorNs = Math.max(errorNs, ClockMemory.ERROR_NS);
       keep(nowNs, 0);
     }
-    if (heldBack.heed() || steps) {
+    // A leader that is still catching up, or has not heard everybody, may yet prove right.
+    boolean isSettled =
+        clock.steppedSinceNs(nowNs - OWN_STEP_NS) == 0 && nowNs - upsetAtNs > ABSENCE_NS;
+    if ((isSettled && heldBack.heed()) || steps) {
       clock.noteGuess(clock.nowNs());
     }
   }
@@ -154,6 +159,7 @@ public final class ClockKeeper {
   private void forgetWhatAJumpSpoiled(long nowNs) {
     if (upsets != clock.upsets()) {
       upsets = clock.upsets();
+      upsetAtNs = nowNs;
       claims.clear();
       election = new ClockElection(self, nowNs);
     }
