@@ -38,10 +38,6 @@ adopter, as a kill does. See [N52](N52-exit-hook.md), and N50 and N56, which thi
 
 **Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. `LaggingBridgeTest` has a case for it that is expected to fail.
 
-## Why no design can know
-
-A bridge declares `hold`, is 6 s behind, and relays a hold whose deadline has passed. Take two runs that are the same up to then. In one it next relays a timely `capture`, which it never declared, and in the other there is none.
-A violation that an overdue source could not change must come on time, and a source of `hold` cannot change this one. So the second run reports it before the bridge's next event, and the first cannot do otherwise.
-For that type the bridge is a source before its first contact, and the safest course is the same: its event is a gap at its own time, and withdraws the violation.
-
-Placing the late event by each rule's progress would spare the runs in which the capture comes before the report. It would need a late event to be routed once for each rule, and would leave the case above.
+Part of this no design can mend. If the bridge relays the capture only after the hold's violation is due, the run is the same up to then as one with no capture, and a violation that an overdue source cannot change must come on time.
+A model that checked this agreed, and noted that the test is not that case: its two events come in one instant. That part could be mended, by placing a late event by each rule's progress, or by having the emitter
+declare the type before it promises past the event. Neither was tried.

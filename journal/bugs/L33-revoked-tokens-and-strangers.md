@@ -1,6 +1,6 @@
 # L33: revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port
 
-State: fixed
+State: partly fixed
 
 **Found by** three testers, all models, on real processes: of disks, of the runbooks, and of suspicions from reading.
 
@@ -17,5 +17,7 @@ Reading the kernel's list took 10 ms, since a read of 8 KiB makes it walk every 
 
 **Cost.** Each request's token is verified up to three times. Without credentials, root must run `destinations add` as the nodes' user, and a client must restart if the nodes change to a third user.
 
-**What it cannot know.** A client that starts while no node of its own user or root listens cannot tell a stranger from the nodes' user, who may be anyone. It sends events once that listener has answered as a node.
-And a command looks before it connects, so a stranger who takes the port in the instant between gets that one request. Credentials close both.
+A command first looked before it connected, and took "nobody listens" for safe. A model that reviewed this noted that each retry of a dead port was then a chance. It now looks once it is connected.
+
+**Left.** A client that starts while no node of its own user or root listens cannot tell a stranger from the nodes' user, who may be anyone. It sends no secret, but events once that listener has answered as a node.
+That needs a setting that names the user, or credentials. `StrangerOnAPortTest.norAnythingElseWhileAllNodesAreDown` is expected to fail. By reading, the JDK also repeats a request once, unchecked, if a kept connection breaks under it.

@@ -24,4 +24,6 @@ fails its limit of 2 s, with 3.5 s and 2.1 s, though all 40 violations are now e
 ## Why no design can know
 
 A post without times happened at its first byte, and its unread part may hold any type that is posted. So a half-sent post is a slow source of those types, which may meet a deadline that falls after that byte. Whether it will end cannot be known.
-An alert within 2 s is then either a violation that may be false, or a suspect. Only a wait gives a conclusive one, as for any slow source. The wait is 3 s where a silent source gets 30 s, since anyone who reaches the port can cause it.
+An alert within 2 s is then either a violation that may be false, or a suspect. Only a wait gives a conclusive one, as for any slow source. A model checked this much.
+
+That the wait ends after 3 s, with violations that the post may yet withdraw, is a choice. Suspects until the connection ends would be safer, but anyone who reaches the port could then blind a rule.

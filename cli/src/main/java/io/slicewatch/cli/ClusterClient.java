@@ -300,7 +300,6 @@ final class ClusterClient {
   private Answer once(
       String endpoint, String method, String path, byte @Nullable [] body, int timeoutMs)
       throws IOException {
-    Runnable onSuccess = admit(endpoint, path);
     HttpURLConnection connection = open(endpoint, path);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
     connection.setReadTimeout(timeoutMs);
@@ -312,6 +311,16 @@ final class ClusterClient {
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
+    }
+    connection.connect();
+    Runnable onSuccess;
+    try {
+      onSuccess = admit(endpoint, path);
+    } catch (IOException stranger) {
+      connection.disconnect();
+      throw stranger;
+    }
+    if (body != null) {
       try (OutputStream out = connection.getOutputStream()) {
         out.write(body);
       }

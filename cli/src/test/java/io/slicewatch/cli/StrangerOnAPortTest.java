@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.security.auth.module.UnixSystem;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.host.NodesUser;
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 class StrangerOnAPortTest {
   /** Prints a port, and then how many bytes each caller says there. */
   private static final String LISTEN =
-      "$| = 1; $l = IO::Socket::INET->new(Listen => 9, LocalAddr => q(127.0.0.1));"
+      "$| = 1; $l = IO::Socket::INET->new(Listen => 99, LocalAddr => q(127.0.0.1));"
           + " print $l->sockport, qq(\\n); print 0 + sysread($l->accept, $b, 99), qq(\\n) while 1";
 
   private record Listener(Process process, int port) {
@@ -59,7 +61,24 @@ class StrangerOnAPortTest {
     assertThatThrownBy(() -> client.order(DestinationsCommand.ADD, Map.of("secret", "s")))
         .hasMessageContaining("user 61234 listens there");
 
-    assertThat(stranger.process.inputReader().ready()).isFalse();
+    assertHasHeardNothing(stranger);
+  }
+
+  @Test
+  @KnownBug("L33")
+  void norAnythingElseWhileAllNodesAreDown() throws IOException {
+    Listener stranger = listenAs(61234);
+
+    assertThat(new ClusterClient(List.of(stranger.endpoint()), null).isReady(stranger.endpoint())).isFalse();
+
+    assertHasHeardNothing(stranger);
+  }
+
+  private static void assertHasHeardNothing(Listener stranger) throws IOException {
+    try (Socket last = new Socket(InetAddress.getLoopbackAddress(), stranger.port)) {
+      last.getOutputStream().write(1);
+      assertThat(stranger.process.inputReader().lines().dropWhile("0"::equals).findFirst()).hasValue("1");
+    }
   }
 
   @Test
@@ -69,7 +88,7 @@ class StrangerOnAPortTest {
       List<String> endpoints = List.of(stranger.endpoint(), "127.0.0.1:" + node.getLocalPort());
 
       assertThat(new ClusterClient(endpoints, null).isReady(stranger.endpoint())).isFalse();
-      assertThat(stranger.process.inputReader().ready()).isFalse();
+      assertHasHeardNothing(stranger);
 
       Emitter emitter = Emitter.builder("shop").cluster(String.join(",", endpoints)).start();
       assertThat(stranger.process.inputReader().readLine()).isEqualTo("0");

@@ -104,6 +104,10 @@ public final class MemoryBudget {
     return thaws.get();
   }
 
+  public long mostHeapBytes() {
+    return mostHeapBytes;
+  }
+
   public long residentBytes() {
     return residentBytes.get();
   }

@@ -18,29 +18,35 @@ import java.util.concurrent.TimeUnit;
  * Any thread may call this.
  */
 public final class SourceTables {
-  /** A source takes about 160 bytes, so those that are not needed take 2% of a node's memory. */
-  private static final int MEMORY_BYTES_A_SPARE_SOURCE = 8192;
+  /** Sources that are not needed may take about 2% of a node's memory. */
+  private static final int SPARE_PARTS = 48;
+
+  /** So few that a table never runs out of numbers. */
+  private static final long MOST_SPARE_BYTES = 512 << 20;
 
   /** Long enough for the sources that are connected to have turned up in a new table. */
   private static final long SETTLE_NS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long UNSETTLED = Long.MAX_VALUE;
-
   private static final long FULL_RENEWAL_NS = TimeUnit.MINUTES.toNanos(2);
 
   private final MemoryBudget budget;
-  private final long spareSources;
+  private final long spareBytes;
+
+  /** A table of this size exhausts the budget by itself. */
+  private final long fullBytes;
+
   private final Map<Long, InputSources> byCopy = new HashMap<>();
   private InputSources current = new InputSources(new Sources());
-  private long limit;
+  private long limitBytes;
   private long renewedNs;
   private long chargedBytes;
 
   SourceTables(long memoryBytes, MemoryBudget budget) {
     this.budget = budget;
-    this.spareSources =
-        Math.min(memoryBytes / MEMORY_BYTES_A_SPARE_SOURCE, Sources.MAX_SOURCES / 4);
-    this.limit = spareSources;
+    this.spareBytes = Math.min(memoryBytes / SPARE_PARTS, MOST_SPARE_BYTES);
+    this.fullBytes = spareBytes + budget.mostHeapBytes() / 2;
+    this.limitBytes = spareBytes;
   }
 
   /** Returns the table for a copy that is about to get its state. */
@@ -55,34 +61,43 @@ public final class SourceTables {
 
   /** Brings the budget up to date. A table counts twice, since its successor is built beside it. */
   public synchronized void charge() {
-    long bytes = 0;
-    for (InputSources table : byCopy.values()) {
-      Sources sources = table.sources();
-      double beyond = 1 - (double) spareSources / Math.max(1, sources.size());
-      bytes = Math.max(bytes, (long) (2 * beyond * sources.heapBytes()));
-    }
+    long largest = byCopy.values().stream().mapToLong(SourceTables::bytesOf).max().orElse(0);
+    long bytes = 2 * Math.max(0, largest - spareBytes);
     budget.addHeap(bytes - chargedBytes);
     chargedBytes = bytes;
   }
 
+  /** Whether a copy should make a checkpoint soon, in order to leave a table that is filling up. */
+  public synchronized boolean isPressing(long copy) {
+    InputSources own = byCopy.get(copy);
+    return own != null
+        && bytesOf(own) > (spareBytes + fullBytes) / 2
+        && (!own.equals(current) || bytesOf(own) > limitBytes || limitBytes == UNSETTLED);
+  }
+
   /** Tells a copy that has just made a checkpoint whether to {@link #join} again and load it. */
   public synchronized boolean shouldMove(long copy, long monotonicNs) {
-    int size = current.sources().size();
+    long bytes = bytesOf(current);
     // Instances may have ended, or their rule been removed, since the table filled the memory.
     boolean mayMakeRoom =
-        size > spareSources
+        bytes > spareBytes
             && budget.isExhausted()
-            && limit != UNSETTLED
+            && limitBytes != UNSETTLED
             && monotonicNs - renewedNs >= FULL_RENEWAL_NS;
-    if (size > limit || mayMakeRoom) {
+    if (bytes > limitBytes || mayMakeRoom) {
       current = new InputSources(new Sources());
-      limit = UNSETTLED;
+      limitBytes = UNSETTLED;
       renewedNs = monotonicNs;
-    } else if (limit == UNSETTLED
+    } else if (limitBytes == UNSETTLED
         && monotonicNs - renewedNs >= SETTLE_NS
         && byCopy.values().stream().allMatch(current::equals)) {
-      limit = spareSources + 2L * size;
+      long beforeFull = Math.max((bytes + fullBytes) / 2, bytes + spareBytes / 2);
+      limitBytes = Math.min(spareBytes + 2 * bytes, beforeFull);
     }
     return !current.equals(byCopy.get(copy));
+  }
+
+  private static long bytesOf(InputSources table) {
+    return table.sources().heapBytes();
   }
 }

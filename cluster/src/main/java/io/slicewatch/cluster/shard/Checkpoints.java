@@ -100,6 +100,7 @@ final class Checkpoints {
         (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && (isCheap || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
+            || (ageNs >= MIN_PERIOD_NS && home.services.sources().isPressing(home.copy.id()))
             || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
     if (!due) {
       return false;

@@ -12,7 +12,7 @@ class SourceTablesTest {
 
   private final MemoryBudget budget = new MemoryBudget(1 << 20, 1 << 20);
 
-  /** Room for 128 sources that are not needed. */
+  /** Room for about 150 sources that are not needed. */
   private final SourceTables tables = new SourceTables(1 << 20, budget);
 
   private final Sources[] byCopy = {tables.join(0).sources(), tables.join(1).sources()};
@@ -54,6 +54,28 @@ class SourceTablesTest {
     }
 
     assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @Test
+  void sourcesThatHaveGoneAreShedBeforeTheyFillIt() {
+    for (int round = 0; round < 200; round++) {
+      checkpoint(round, 2000);
+      for (int i = 0; i < 50; i++) {
+        byCopy[round % 2].intern("passing", 50L * round + i);
+      }
+      assertThat(budget.isExhausted()).isFalse();
+    }
+  }
+
+  @Test
+  void longNamesCountByTheirSize() {
+    for (int i = 0; i < 100; i++) {
+      byCopy[0].intern("x".repeat(5000), i);
+    }
+    tables.charge();
+
+    assertThat(budget.isExhausted()).isTrue();
+    assertThat(tables.isPressing(0)).isTrue();
   }
 
   @Test
