@@ -13,3 +13,4 @@ State: partly fixed
 **Tests.** `LargeFamiliesTest`, `EveryTruthPropertyTest`. `CostOfRacesTest` has the known bug.
 
 **Left.** Children that have events of their own are each replayed with all of their parent's. A stretch's search is one turn, which the shard's other rules wait for.
+Simulator seed 72000201 once took 233 s, in `Orders.tryAll` among timers. It was not traced.

@@ -26,3 +26,4 @@ a hot key are spread over shards, and a verdict must not depend on the cut. To m
 | Send each tagged reader to every shard of its key | It would work for these seeds, and end the spreading of any hot key whose events are tagged |
 
 **Left.** All of it. The engine takes the safe course, and `docs/semantics.md` states the limit. `ProofsTest.theTagOfASourcesEarlierEventDoes` is the known bug.
+Seed 72000017 looks the same. Seed 70004039 has a race suspect at a timeout, after seven racing events, and was not traced.

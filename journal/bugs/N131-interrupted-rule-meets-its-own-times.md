@@ -14,4 +14,7 @@ that, so an event met its own bound, or a later event's, as that of a stored tim
 
 **Test.** `StoredTimesTest.anEventDoesNotMeetTheTimeThatItStoresItself`. Every scenario of stamped events now also runs interrupted.
 
+**A second cause.** Late events were noted too, though no replay sees them. So a later event met a late one's bound only if a stretch ended between
+the two. That changed no verdict, until settlements made twins' digests depend on it (seed 70004136). They are now left out: `aLateEventStoresNoneWhereverAStretchEnds`.
+
 **Cost.** Up to 12 bytes more for each bound that a binding has stored. The format is the same.

@@ -31,7 +31,7 @@ steps narrow that as they do after a late event. The worlds rest on the gap, so 
 | A gap starts within the bound of an event or a deadline, which may leave no row | Anything, resting on the gap that is about to start (`Edges.startWithin`) |
 
 **Tests.** `GapsInRacesTest`, `GapsAndOtherOrdersTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. With the first three
-rows the search found two false violations in 110,000 cases, and with the last, one in 30,000 more. All three are fixed, and are among the tests.
+rows the search found two false violations in 110,000 cases, and with the last, one in 30,000 more. A last 47,000 found two more, with drops. One was traced, to a gap that starts within a dropped event's bound. All that were traced are fixed, and are among the tests.
 
 **Cost.** In that search, where nearly every case has both a race and a gap, 3% of the violations became suspects. Under a gap a binding that
 races has a case, so its events take three to four times as long (37 µs against 12, on a busy machine).
@@ -44,10 +44,11 @@ its end, so old snapshots are read.
 - A replay may run past its stretch, and kept what it had come to. A settlement out there was lost in one twin, and their digests differed (seed 81000201).
 - A drop's uncertain worlds made a suspect silent, since the binding had been reported once. It is now news again.
 - A timer that was let fire after an event never did fire if the event was ignored, since it was overdue by then.
+- The scout took a reader that fails within the bound of a deadline to be clear of races, while a gap now held it back (seed 70004369). It leaves those to the rule.
 - Rejected on paper: putting the gap's worlds into the search for races. Its suspects are final, so a gap that proved empty would have released nothing.
 
-**Left.** The narrow cases in `docs/semantics.md`, of which the search has shown none.
+**Left.** The narrow cases in `docs/semantics.md`.
 
 - A gap that starts under 3 s after another of its types is not tried before earlier steps. The pieces of a mass loss would give a case to every event near one, just when the node is overloaded.
 - A mark keeps no bound, so an event that only a mark remembers has that of the row and of the failing step. `anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap` is the known bug.
-- Overflows in another order, and stored times with bounds under 4 ms, are as they were.
+- Overflows in another order, and stored times with bounds under 4 ms, are as they were. A search of race orders showed the latter once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Predicate;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -75,11 +76,15 @@ final class Edges {
 
   /** The first events of the gaps that start after a step's stamp, but within its bound. */
   @Nullable Cause startWithin(long timeNs, long latestNs) {
+    return startWithin(timeNs, latestNs, _ -> true);
+  }
+
+  private @Nullable Cause startWithin(long timeNs, long latestNs, Predicate<Gap> matters) {
     if (latestNs <= timeNs || !ledger.startsAnyAfter(timeNs)) {
       return null;
     }
     return saving(timeNs, latestNs).stream()
-        .filter(gap -> !RuleShape.unsettlesOrder(gap.gap()))
+        .filter(gap -> !RuleShape.unsettlesOrder(gap.gap()) && matters.test(gap.gap()))
         .map(gap -> new Cause(cases.shape().hiddenBy(gap.gap()), gap.atNs(), gap.atNs()))
         .filter(start -> !isSequel(start))
         .reduce(Cause::join)
@@ -99,7 +104,8 @@ final class Edges {
   /** Lets a gap that starts within the bound of a row's deadline have come before that. */
   void beforeTimer(Instance row, Case.TimerListener listener) {
     long timeNs = row.deadlineNs();
-    Cause coming = startWithin(timeNs, Value.later(timeNs, row.story().enteredErrorNs()));
+    long latestNs = Value.later(timeNs, row.story().enteredErrorNs());
+    Cause coming = startWithin(timeNs, latestNs, gap -> !cases.isDeafTo(row.binding(), gap, timeNs));
     if (coming != null) {
       blurUnder(row.binding(), timeNs, coming, listener);
     }

@@ -116,9 +116,9 @@ final class SliceReplay {
     return undecidedNs;
   }
 
-  /** Whether the order of anything in the slice made a difference. */
+  /** Whether the order of anything in the slice made a difference, or would under a gap. */
   boolean hasRaced() {
-    return hasRaced || !suspects.isEmpty();
+    return hasRaced || !suspects.isEmpty() || !meetingOthers.isEmpty();
   }
 
   /** What to go on from when the rule's cut is at the end of the stretch. */

@@ -280,6 +280,26 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
   }
 
   @Test
+  void orBeforeOneThatWasDropped() {
+    emit(1000, 50, "one", "a");
+    lost();
+    gap("h", 1020, 1030);
+    emit(7000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on a -> shut  on h -> open }
+                      state shut  { on use fail "shut" }
+                      state open  { }
+                    }
+                    """))
+        .containsExactly("suspect 7000");
+  }
+
+  @Test
   void aKeyThatWasMintedAfterAGapOwesItNothingThoughItRaces() {
     gap("h", 0, 500);
     emit(2000, 2, "one", "c");

@@ -95,6 +95,11 @@ abstract class StampedScenarios {
     return failures(shards(program, 1).mergedAt(key.first() + ((key.last() - key.first()) >>> 1)));
   }
 
+  /** How many bindings are in a race at the end, if the log's entries have so many events. */
+  long keptBindings(String rules, int entryEvents) {
+    return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().keptBindings;
+  }
+
   private RacingShards shards(Program program, int entryEvents) {
     return new RacingShards(program, events, at(endMs + 5000), entryEvents)
         .withGaps(refusedNs, notices);

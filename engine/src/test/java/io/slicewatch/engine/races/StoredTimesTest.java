@@ -64,6 +64,27 @@ final class StoredTimesTest extends StampedScenarios {
   }
 
   @Test
+  void aLateEventStoresNoneWhereverAStretchEnds() {
+    emit(0, 1, "shop", "bill");
+    emit(2000, 400, "post", "bill");
+    lateFrom(1000);
+    emit(5000, 1, "shop", "ping");
+    emit(8000, 1, "shop", "send");
+    String rules =
+        """
+        event bill(k: key) event send(k: key) event ping(k: key)
+        rule paid per k {
+          var billed: int = 0
+          state start { on bill set billed = time -> ready }
+          state ready { on send -> due }
+          state due   { at billed + 1h fail "unpaid" -> done }
+        }
+        """;
+
+    assertThat(keptBindings(rules, 1)).isEqualTo(keptBindings(rules, 1000));
+  }
+
+  @Test
   void anEventDoesNotMeetTheTimeThatItStoresItself() {
     emit(1000, 0, "a", "attempt");
     emit(1001, 0, "a", "attempt");
