@@ -31,7 +31,7 @@ steps narrow that as they do after a late event. The worlds rest on the gap, so 
 | A gap starts within the bound of an event or a deadline, which may leave no row | Anything, resting on the gap that is about to start (`Edges.startWithin`) |
 
 **Tests.** `GapsInRacesTest`, `GapsAndOtherOrdersTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. With the first three
-rows the search found two false violations in 110,000 cases, and with the last, one in 30,000 more. A last 47,000 found two more, with drops. One was traced, to a gap that starts within a dropped event's bound. All that were traced are fixed, and are among the tests.
+rows the search found two false violations in 110,000 cases, and with the last, one in 30,000 more. A last 47,000 found two more, with drops. One was a gap that starts within a dropped event's bound, and the other is a mark without a bound, which is left. The rest are fixed.
 
 **Cost.** In that search, where nearly every case has both a race and a gap, 3% of the violations became suspects. Under a gap a binding that
 races has a case, so its events take three to four times as long (37 µs against 12, on a busy machine).

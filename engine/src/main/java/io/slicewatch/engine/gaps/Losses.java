@@ -71,6 +71,7 @@ final class Losses {
     Cause coming = edges.startWithin(event.timeNs(), event.latestNs());
     if (coming != null && cases.shape().isWriter(step.trigger())) {
       doubt.blur(cases.shape().mask(step.trigger()), coming);
+      doubt.straying = doubt.straying.raced();
     }
     keep(doubt, event);
   }
