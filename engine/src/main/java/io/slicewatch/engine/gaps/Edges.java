@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.Predicate;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -11,6 +10,7 @@ import io.slicewatch.engine.races.RaceFacts;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,8 @@ final class Edges {
   void beforeTimer(Instance row, Case.TimerListener listener) {
     long timeNs = row.deadlineNs();
     long latestNs = Value.later(timeNs, row.story().enteredErrorNs());
-    Cause coming = startWithin(timeNs, latestNs, gap -> !cases.isDeafTo(row.binding(), gap, timeNs));
+    Cause coming =
+        startWithin(timeNs, latestNs, gap -> !cases.isDeafTo(row.binding(), gap, timeNs));
     if (coming != null) {
       blurUnder(row.binding(), timeNs, coming, listener);
     }
