@@ -69,7 +69,8 @@ class StrangerOnAPortTest {
   void norAnythingElseWhileAllNodesAreDown() throws IOException {
     Listener stranger = listenAs(61234);
 
-    assertThat(new ClusterClient(List.of(stranger.endpoint()), null).isReady(stranger.endpoint())).isFalse();
+    assertThat(new ClusterClient(List.of(stranger.endpoint()), null).isReady(stranger.endpoint()))
+        .isFalse();
 
     assertHasHeardNothing(stranger);
   }
@@ -77,7 +78,8 @@ class StrangerOnAPortTest {
   private static void assertHasHeardNothing(Listener stranger) throws IOException {
     try (Socket last = new Socket(InetAddress.getLoopbackAddress(), stranger.port)) {
       last.getOutputStream().write(1);
-      assertThat(stranger.process.inputReader().lines().dropWhile("0"::equals).findFirst()).hasValue("1");
+      assertThat(stranger.process.inputReader().lines().dropWhile("0"::equals).findFirst())
+          .hasValue("1");
     }
   }
 
