@@ -13,7 +13,7 @@ State: partly fixed
 | The monotonic clock alone | `JumpWatch` sees the wall clock and the uptime lose the same on it. `SlewedClock` takes the jump out inside the very reading that meets it, so nobody sees it |
 | Every clock of the machine, as when their one counter does | The node cannot tell that from a pause. Any 250 ms between two readings is a *leap*. A leader answers no probe until one other clock bears its leap out. Two that are provably behind outvote it (`LeapTrial`), and it hands out their time while its own clock slows down |
 | The same, with two nodes running | One jumped or the other stopped, and nothing can say which. The later time wins, and the first lane logs a `clock` gap |
-| Every clock of the leader's machine, by too little for a leap | The others believe it, and say in their probes that they were pushed by over 5 ms, unless their own wall clocks show a stop. If most were, and at least two, the first lane logs a `clock` gap (`Objections`) |
+| Every clock of the leader's machine, by too little for a leap | The others believe it, and say in their probes that they were pushed by over 5 ms, unless their own wall clocks show a stop. If most were, and at least two, or the only other node was by under 250 ms, the first lane logs a `clock` gap (`Objections`) |
 
 The first fix alone would have passed the tester's script. But on Linux all three clocks come from one counter, so the second kind is the likelier.
 
@@ -22,14 +22,14 @@ The first fix alone would have passed the tester's script. But on Linux all thre
 My first fix missed a jump that comes while a restarted node has no time yet, which spoiled its witnesses and votes. The check of true time found that in 3 of 400 seeds. Both are now dropped at a jump, or at a suspension.
 Later seeds showed that a second leap used up the time of an open trial, and that a jump just after a suspension, or with a step of the wall clock, was measured wrongly. The wall clock is now read with every reading, and the uptime decides where they differ.
 
-**Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has two more fields. Two virtual machines of three that are paused together, with their wall clocks, make a gap.
+**Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has two more fields. Two virtual machines of three that are paused together with their wall clocks make a gap, and so does a short pause or a fast slew of one of two.
 
 **Ideas that were dropped.** Holding the clock back over every leap, or counting every leap in its error, would close the holes below. Both turn each long collection of garbage into wide bounds and gaps.
 
 **Left:**
 
-- With only two nodes running, a jump of the leader's every clock by under 100 ms, or under 250 ms if it is busy, is believed. `ClockJumpsTest.andSoItIsWhileOnlyTwoNodesRun` shows it, and is expected to fail. So is one of under 5 ms, with any number.
-- Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds.
+- A jump of the leader's every clock by under 5 ms is believed, which is only a threshold. `ClockJumpsTest.andSoIsOneOfUnder5Ms` shows it, and is expected to fail.
+- Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds. Once it is outvoted it knows that, and could log a `clock` gap back to the leap. That was not built.
 - With no faults but those of clocks, kills and pauses, 5 of 150 seeds failed. Three were needless `clock` gaps, and one of those is mended: a restarted node objected to a leader that was still catching up. Excusing a catch-up by the leader's own uptime only put another off by half a second, and was dropped. In the other two, one node's monotonic clock both stopped and jumped between two looks at its uptime, so only the
   difference was seen. That lost 313 ms in one, and in the other put time 33 ms ahead, which gave a false violation. Neither was fixed, and they have no scripted test. `simulator/run --faults MONOTONIC_JUMP,SUSPENSION,CLOCK_JUMP,KILL,PAUSE` finds such seeds.
 - A clock never goes back, so the node takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.
@@ -41,5 +41,4 @@ since only the clocks' differences can be seen. But 90 ms more have truly passed
 
 The test of the short jump used to demand the right time and no gap. By this argument that would break the second history, which is as likely where nodes share a host. It now demands a gap, and no violation.
 
-With two nodes the second history is the pause of one virtual machine, as in a live migration. That is an everyday fault, which must make no gap, so the product believes the later clock there.
-Likewise a node cannot tell its own jump from a pause of its process until another node answers. It could only doubt its stamps after every pause.
+This covers only keeping the right time. A gap is safe in both histories, so it excuses nothing that is left. I first used it to believe the later of two nodes, and a model that reviewed it refuted that.

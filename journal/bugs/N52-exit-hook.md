@@ -12,7 +12,7 @@ hook emits during a fault of the cluster. An open source only makes doubt, so th
 
 No event is lost by it. Any other emitter, node or agent on the host closes the source within a second, with no gap (`ProcessTest.anAdopterClosesThatSourceWithNoGap`).
 
-## Why no design can know
+## Why no design can know, inside the process
 
 `Runtime.halt` runs no code of the library, so a process that is to close its source must have done so before the call. Take any moment at which a hook is still running. In one history its next statement is the halt. In another it is an `emit`,
 just as the cluster becomes unreachable. The library has seen the same in both. If it has closed by then, the second history's event belongs to a source that nobody waits for, and the deadline that it meets is a false violation.

@@ -25,7 +25,7 @@ Silencing every emitter whose wall clock had gained was the first idea. It loses
 Votes and the leader's calls each have one more field. A wrong override does not stand down by itself while the other leader's wall clock is over 2 s behind.
 
 **Left.** A virtual machine is paused with its uptime, while every other *machine* restarts and no emitter runs on: `ClockHolesTest.aVirtualMachineIsPausedWhileEveryOtherMachineRestarts`, which is expected to fail.
-Emitters of earlier releases still testify after a suspension, since their messages do not show one.
+Emitters of earlier releases still testify after a suspension, since their messages do not show one. Their version is known, so they could be left out, or count as a guess. That was not built.
 
 ## Why no design can know
 
@@ -33,5 +33,6 @@ Take two histories of nodes A, B and C. In the first, A is paused for 5 s with a
 boot with wall clocks that are 5 s ahead. A's clocks count 3 s of their absence in both. B and C have new uptimes in both, and the same wall clocks. No emitter ran. So every clock reads the same and every message is the same,
 and any design gives the same time in both, though the truth differs by 5 s. The same holds if A's wall clock is put right as it wakes, since in the second history it may be set 5 s ahead too.
 
-A design could call both a gap. But the second history is what most reboots look like, since a wall clock starts from a battery clock that counts whole seconds. With two nodes, each reboot would doubt every timer.
-So the product believes the clock that ran, and `status` shows the skew that this leaves.
+This covers only keeping the right time. A gap is safe in both histories, and the product makes none, so it does not take the safest course. A wall clock starts from a battery clock that counts whole seconds, so a gap for every difference
+would doubt every timer at each reboot of one of two nodes. But that accounts for only a second or two. A model that reviewed this proposed a `clock` gap if every other machine has a new uptime, no emitter testifies, and their wall clocks have
+gained over 2 s on the running clock. It would leave only shorter pauses, and was not built.

@@ -19,12 +19,19 @@ Java's bounds also missed a stop of under 20 ms. Two readings no longer narrow e
 
 ## Why no design can know
 
-An emitter has a reading at 0 s and the next at 2.06 s, and is cut off in between. In one history its clock runs true, and an event happens at 1.083 s. In another it runs a twelfth fast for a second and then as slow, and
-the event happens at 1 s. The kernel slews the monotonic clock, the wall clock and the uptime alike, so every value that the emitter can read is the same in both, and so is every message. The same can be built for any drift that a bound allows, by a faster slew.
+This holds for part of what is left: an emitter that can read no unslewed clock, during a long outage of the cluster.
 
-So the only bound that is true of every clock is the whole stretch between the two readings. An outage of the cluster of over a second would then make a gap of every event emitted during it, and a fault of the cluster's own must make none.
-Each design must assume some greatest drift, and this one takes 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.
-
-Linux has a clock that is never slewed, `CLOCK_MONOTONIC_RAW`. Java 17 cannot read it without native code, nor can Node. It would also not show an oscillator that truly wavers.
+It has a reading before the outage and one after. In one history its clock runs true. In another it runs a twelfth fast for the first half and as slow for the second, and an event in the middle happens that much sooner. The kernel slews the monotonic clock,
+the wall clock and the uptime alike, so it reads the same values and gets the same messages in both. Linux slews by at most about a tenth. A bound that allows for that passes 1 s after some 10 s, which is a gap, and a fault of the cluster's own must make none.
+An oscillator that truly wavers shows in no clock at all.
 
 An emitter of 0.1.0 sends only the lifted time. A lone event that a tag lifted by 500 ms and that was 500 ms on its way is the same bytes, at the same moment, as one that happened 500 ms later.
+
+## What could be known, and was not built
+
+A model that reviewed my first argument showed that it claimed too much.
+
+- Python, and the agent and nodes on JDK 25, can read `CLOCK_MONOTONIC_RAW`, which is never slewed. An agent could serve Java and Node with it.
+- Where only the emitter is cut off, as in the test that is expected to fail, a bound of a tenth would break no promise. It would cost more races, in every stretch between two readings.
+
+The product allows 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.

@@ -1,6 +1,6 @@
 # V17: true violations were withdrawn after a suspension, or a fault of the cluster
 
-State: fixed
+State: partly fixed
 
 **Found by** a model checking the promises under faults, on real processes.
 
@@ -14,4 +14,7 @@ as wide as the outage, and it counted at once. [V20](V20-needless-clock-gaps.md)
 But a `clock` gap hides events of every type, since it may also have misplaced some, and so no gap of named types was taken to cover it. The engine called it late news, and widened it by 50 ms.
 A gap that starts inside an open one of its own source is now no news (`SuspendedEmitterTest.norDoesOneThatOutlastsTheSourceWait`).
 
-**Cost.** None. When many sources fall silent at once they share a gap that names none of them, and those 50 ms may still be withdrawn. Each such violation stays listed.
+**Cost.** None.
+
+**Left.** When over 32 sources of a lane fall silent within 10 s they share a gap that names none of them, and those 50 ms are still withdrawn. `SuspendedEmitterTest.norDoesOneAmongMany` shows it, and is expected to fail.
+The lane knows who shares the gap, and would have to say so in the `clock` gap's notice. The run with the agent and its partitions was never repeated.

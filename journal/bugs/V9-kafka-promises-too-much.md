@@ -1,6 +1,6 @@
 # V9: Kafka partitions promised too much
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, in a review of the feeds that it then reproduced on real brokers. Each gave false violations.
 
@@ -24,10 +24,10 @@ The admin client cannot ask for a leader's true end without rights on the whole 
 
 **Tests.** `ProgressTest`, `RelayedEventsTest`, and two cases of `KafkaFaultsTest` with two real brokers, which take 45 s each. Both gave a false violation without their fixes. The reviewer's cases pass on real brokers.
 
-**Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes. A partition with too few replicas promises nothing, even if its
+**Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes, which gives up their promised promptness for that long. A partition with too few replicas promises nothing, even if its
 producers do not ask for all. An added partition that is written to at once is a short gap.
 
-**Limits.** A record that is held up where no broker shows it breaks `--max-delay`. It is late, and withdraws what it averted. That goes for a producer that is cut off, or has longer timeouts than Kafka's defaults, and for a follower that answers the command
-but not its leader, while an older record has the greatest timestamp. `min.insync.replicas` is read when a command takes a partition, if it has `DescribeConfigs`.
+**Left.** A record that is held up where no broker shows it breaks `--max-delay`. The violation that it would have averted is reported, and withdrawn when it comes. No test shows that. That goes for a producer that is cut off, or has longer timeouts than Kafka's defaults, and for a follower that answers the command
+but not its leader, while an older record has the greatest timestamp. `min.insync.replicas` is read when a command takes a partition, if it has `DescribeConfigs`. Without that right, too few replicas go unseen.
 
-A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away.
+A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.

@@ -65,6 +65,15 @@ class ClockJumpsTest {
 
   @Test
   @KnownBug("N1")
+  void andSoIsOneOfUnder5Ms() {
+    long dueNs = orderAndLeave();
+    node(0).jumpEveryClock(Duration.ofNanos(4_800_000));
+    settleOne(dueNs, Duration.ofNanos(100_000));
+    assertThat(subscriber.violations())
+        .noneMatch(one -> one.binding().equals(Map.of("id", "settled")));
+  }
+
+  @Test
   void andSoItIsWhileOnlyTwoNodesRun() {
     long dueNs = orderAndLeave();
     node(2).kill();
@@ -163,9 +172,13 @@ class ClockJumpsTest {
   }
 
   private void settleOneJustInTime(long dueNs) {
+    settleOne(dueNs, Duration.ofMillis(50));
+  }
+
+  private void settleOne(long dueNs, Duration early) {
     world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minusSeconds(10));
     Application bank = connect("settle");
-    world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minusMillis(50));
+    world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minus(early));
     bank.emit("settle", Map.of("id", "settled"));
     run(5000);
   }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,21 +37,38 @@ class SuspendedEmitterTest extends ClusterScenario {
     assertNoWithdrawals(15, 35_000);
   }
 
+  /** So many fall silent at once that they share a gap, which names none of them. */
+  @Test
+  @KnownBug("V17")
+  void norDoesOneAmongMany() {
+    assertNoWithdrawals(15, 35_000, 60, 2);
+  }
+
   private void assertNoWithdrawals(int delayMs, int suspendedMs) {
+    assertNoWithdrawals(delayMs, suspendedMs, 0, 8);
+  }
+
+  private void assertNoWithdrawals(int delayMs, int suspendedMs, int others, int rounds) {
     RuleSet rules = RuleSet.compile(RULES);
+    List<Application> crowd =
+        IntStream.range(0, others)
+            .mapToObj(i -> new Application(cluster, "till" + i, List.of(rules.event("order")), 1 << 20, 100))
+            .toList();
     Application shop =
         new Application(
             cluster, "shop", List.of(rules.event("order"), rules.event("settle")), 1 << 20, 100);
     assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(10))).isTrue();
     var _ = world.network().delayOneWay(shop.host().id(), true, Duration.ofMillis(delayMs));
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < rounds; round++) {
       for (int order = 0; order < 500 + 7 * round; order++) {
         shop.emit("order", Map.of("id", round + "-" + order));
         world.runFor(Duration.ofMillis(5));
       }
+      crowd.forEach(each -> each.host().suspend());
       shop.host().suspend();
       world.runFor(Duration.ofMillis(suspendedMs));
       shop.host().resume();
+      crowd.forEach(each -> each.host().resume());
       world.runFor(Duration.ofSeconds(10));
     }
 

@@ -151,7 +151,9 @@ public final class ClockKeeper {
   private void hearPushed(int node, ClockMessage.Probe probe, long nowNs) {
     boolean objects = probe.pushedNs() > 0 && clock.steppedSinceNs(nowNs - OWN_STEP_NS) == 0;
     pushed.hear(node, objects ? probe.pushedNs() : null, nowNs);
-    if (objects && pushed.areMost() && pushed.heed()) {
+    // A longer jump would have been a leap, so one node that was pushed further has stopped.
+    boolean counts = pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
+    if (objects && counts && pushed.heed()) {
       clock.noteGuess(clock.nowNs());
     }
   }

@@ -41,6 +41,10 @@ final class Objections {
     return 2 * figures().size() >= byNode.size();
   }
 
+  boolean areAll() {
+    return figures().size() == byNode.size();
+  }
+
   /** Whether most object, and at least two. */
   boolean areMost() {
     return figures().size() > Math.max(1, byNode.size() / 2);

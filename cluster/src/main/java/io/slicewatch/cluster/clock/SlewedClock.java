@@ -33,7 +33,7 @@ public final class SlewedClock implements ClusterClock {
   private static final long STEPS_APART_NS = Duration.ofSeconds(2).toNanos();
 
   /** A node reads its clock at least five times a second. */
-  private static final long SHORTEST_LEAP_NS = Duration.ofMillis(250).toNanos();
+  static final long SHORTEST_LEAP_NS = Duration.ofMillis(250).toNanos();
 
   /** Clocks that are nearer than this bear each other out. */
   static final long AGREEING_NS = Duration.ofMillis(100).toNanos();
