@@ -16,5 +16,5 @@ A gap that starts inside an open one of its own source is now no news (`Suspende
 
 **Cost.** None.
 
-**Left.** When over 32 sources of a lane fall silent within 10 s they share a gap that names none of them, and those 50 ms are still withdrawn. `SuspendedEmitterTest.norDoesOneAmongMany` shows it, and is expected to fail.
+**Left.** When over 32 sources of a lane fall silent within 10 s they share gaps that name none of them, and violations from just before may still be withdrawn. `SuspendedEmitterTest.norDoesOneAmongMany` shows it, and is expected to fail.
 The lane knows who shares the gap, and would have to say so in the `clock` gap's notice. The run with the agent and its partitions was never repeated.

@@ -39,9 +39,9 @@ class SuspendedEmitterTest extends ClusterScenario {
 
   /** So many fall silent at once that they share a gap, which names none of them. */
   @Test
-  @KnownBug("V17")
+  @KnownBug(value = "V17", always = false)
   void norDoesOneAmongMany() {
-    assertNoWithdrawals(15, 35_000, 60, 2);
+    assertNoWithdrawals(15, 35_000, 150, 4);
   }
 
   private void assertNoWithdrawals(int delayMs, int suspendedMs) {
@@ -58,6 +58,10 @@ class SuspendedEmitterTest extends ClusterScenario {
         new Application(
             cluster, "shop", List.of(rules.event("order"), rules.event("settle")), 1 << 20, 100);
     assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(10))).isTrue();
+    for (Application each : crowd) {
+      assertThat(world.runUntil(each::isWatched, Duration.ofSeconds(10))).isTrue();
+      world.runFor(Duration.ofMillis(20));
+    }
     var _ = world.network().delayOneWay(shop.host().id(), true, Duration.ofMillis(delayMs));
     for (int round = 0; round < rounds; round++) {
       for (int order = 0; order < 500 + 7 * round; order++) {
@@ -65,6 +69,7 @@ class SuspendedEmitterTest extends ClusterScenario {
         world.runFor(Duration.ofMillis(5));
       }
       crowd.forEach(each -> each.host().suspend());
+      world.runFor(Duration.ofMillis(others == 0 ? 0 : 300));
       shop.host().suspend();
       world.runFor(Duration.ofMillis(suspendedMs));
       shop.host().resume();
