@@ -16,9 +16,10 @@ State: partly fixed
 **Cost.** A suspect, where a client works out a lifted event's time by itself and gives that as a tag, or a released emitter gives over 15,000 tags a second. The tags in answers to posts are signed.
 
 **Left.** Two events can still have one time: once in 256 times where a tag lifts two Java emitters, where coarse times of their own tie, and
-where an event ties with a lifted one of an earlier block. `ProofsTest` has the known bug. For the first to do harm, the giver must also be past 15,000 tags a second.
+where an event ties with a lifted one of an earlier block. `ProofsTest` has the known bug. For the first to do harm, the giver must also be
+unable to sign. It is past 15,000 tags a second, or past 100 a second while a tag from the future has it ahead of its clock.
 
-No design with these tags can be exact. An unsigned tag is a bare time, and the event that it came from may be in another shard or lane, so
+For a time that a client works out, and for coarse times that tie, no design with these tags can be exact. An unsigned tag is a bare time, and the event that it came from may be in another shard or lane, so
 nothing tells whose it is. Three ways were weighed:
 
 | Way | Why not |
@@ -26,3 +27,7 @@ nothing tells whose it is. Three ways were weighed:
 | Drop the proof by exact time | The contract's tag is "the effective time of the cause". Every hand-off that is tagged so, as Kafka records are, would be a suspect |
 | Always sign | That lifts by 33 µs a tag on average, so a source that gives 30,000 a second runs ahead of the cluster until its events are refused |
 | A wider hash in the lift | The same, for two sources that answer each other at once |
+
+The first case can be fixed, as a model that reviewed this showed: an emitter that cannot sign knows it, and could give a tag that orders and proves nothing.
+That has not been built. Such a tag must be no event's time, so lifts and these tags would need times of different parity. It would make suspects of
+hand-offs at those rates, and the simulator's oracle, which takes every emitter's tag for a proof, would have to change with it.
