@@ -20,6 +20,13 @@ State: partly fixed
 
 **Left.** The guilty binding is named, but is no suspect, if its instance timed out, or if the source was a newcomer or stayed silent for over 5 minutes. `GapsInRacesTest.alsoIfNobodyKnewThatItsSourceWasSilent` is the known bug.
 
-No design of bounded memory can tell there. Take one door that was locked and unlocked, and one that never was. Neither has a row, and a newcomer's `open` may be of any age. To tell them apart, every
-instance that ever ended must be kept. Timers end nearly every instance, so noting those during a silence would soon fill the memory, and stop the cluster for one dead source. The other course is to call both doors suspects,
-which N61 showed to be wrong for nearly all late events.
+Take one door that was locked and unlocked, and one that never was. Neither has a row, so only a record of ended instances tells them apart. For late events of any age, no bounded record can. But most are
+seconds old, as the known bug's is, and for those one can, as a reviewing model pointed out:
+
+| Course | Why it was not taken |
+|---|---|
+| Note every end for a fixed time, with no gap known | Every healthy rule would pay for it at each end, in time and in memory that cannot go to disk. During a silence, timers' ends alone could stop the cluster for one dead source |
+| A filter of fixed size, which errs towards a suspect | It has the same cost in time. What it wrongly has would depend on how shards are cut, and so would verdicts |
+| Call both doors suspects | It is the safest for the guilty one, since default destinations hear no plain notice. But nearly all late events would be suspects, which is N61 |
+
+So this is a choice of costs, and not a proof that no fix exists.

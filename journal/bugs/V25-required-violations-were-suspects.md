@@ -27,6 +27,8 @@ failed is owed a violation, which the next failure of the rows pays.
 
 `GapScenariosTest.holdsAreExactOnceAnUnseenOneWithTheSameKeyWouldHaveTimedOut` demanded a suspect of the first kind. It now demands the violation, and tests the end of the doubt on a rule that the gap can save.
 
+The first kind reported a timeout twice after an edit, which is [N172](N172-timeout-twice-after-an-edit.md).
+
 **Left.** These are still suspects:
 
 - A minted key after its instance has ended, which is the known bug `aKeyMintedAfterAGapStaysExactWhenItsInstanceHasEnded`. A `capture` of a key that was minted and voided must be a violation, and one of a key that

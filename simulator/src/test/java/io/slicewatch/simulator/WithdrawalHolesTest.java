@@ -85,6 +85,22 @@ class WithdrawalHolesTest {
     assertNoViolationStands();
   }
 
+  /** The order's bound is long past when the shipping, which may have been in time, comes. */
+  @Test
+  void orWithADeadlineWhoseBoundIs() {
+    Application shop = connect("order");
+    Application store = startCutOff("ship");
+    shop.emit("order", KEY, world.trueTimeNs() + 600_000_000);
+    run(6000);
+    store.emit("ship", KEY);
+    run(8000);
+
+    world.network().healAll();
+    run(30_000);
+    assertThat(subscriber.violations()).hasSize(1);
+    assertNoViolationStands();
+  }
+
   /** Another order is stamped late, and so has a large bound, long after the deadline. */
   @Test
   void suchABoundElsewhereWithdrawsNoViolationThatCameBeforeTheLateEvent() {

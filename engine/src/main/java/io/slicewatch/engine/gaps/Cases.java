@@ -83,6 +83,11 @@ final class Cases {
         && !timeline.unsettlesOrder(fromNs, stepNs);
   }
 
+  boolean hasEarlierText() {
+    return rows.program().rulesNamed(shape.version.name()).stream()
+        .anyMatch(other -> other.index() < shape.version.index());
+  }
+
   /** Whether any stored case bears on a binding itself. */
   boolean concern(Binding binding) {
     return table.size() > 0 && (table.has(binding) || isUnderCase(binding));

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
@@ -213,8 +214,11 @@ public final class Doubts implements GapHooks {
   private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
     long fromNs = span.gap().fromNs();
     long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
-    Stretch wide = LateNews.among(span, engine.races().worstErrorNs(sinceNs));
-    long firstNs = Math.max(wide.gap().fromNs(), overhangs.earliestStampNs(rule.name(), fromNs));
+    long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
+    long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
+    // The step that started a timer may be far older than the bounds that the shard has met since.
+    long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
+    Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
     lateNews.accept(new LateNews(rule.name(), keys, wide, firstNs));
   }
 

@@ -31,6 +31,10 @@ final class EarlierStarts {
     }
     States states = shape.states(false);
     Standing standing = cases.standing(row.binding(), row, deadlineNs);
+    if (standing.fromNs() < shape.version.fromNs() && cases.hasEarlierText()) {
+      // The instance that timed out sooner may be that text's, which has reported it.
+      return false;
+    }
     long before =
         standing.mark() != null || standing.fromNs() > story.openedNs()
             ? states.all

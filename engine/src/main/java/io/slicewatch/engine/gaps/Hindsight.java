@@ -131,8 +131,11 @@ final class Hindsight {
   }
 
   /** Whether an event at an earlier time would have met what one meets now. */
-  boolean hasStoodSince(Binding binding, long timeNs) {
+  boolean hasStoodSince(Binding binding, long timeNs, long nowNs) {
     RuleShape shape = cases.shape();
+    if (staysOf(binding, nowNs).stream().anyMatch(stay -> stay.untilNs >= timeNs)) {
+      return false;
+    }
     for (int level = shape.levelOf(binding.mask()); level >= 0 && !shape.readsTime; level--) {
       Instance row = cases.rowOf(binding.project(shape.levels[level]));
       if (row != null) {
@@ -163,16 +166,19 @@ final class Hindsight {
         .orElse(null);
   }
 
-  /** Whether it may have failed, in a state or with values that nothing remembers. */
-  boolean mayHaveFailed(Binding binding, Occasion.Event event, long eventNs) {
+  /**
+   * Whether the state that it met may have named it. An event at no level may have met instances
+   * that have ended, whose other keys are forgotten. Its own keys stand for them if it can fail.
+   */
+  boolean mayHaveMattered(Binding binding, Occasion.Event event, long eventNs) {
     RuleShape shape = cases.shape();
     int met = stateAt(binding, eventNs, event.timeNs());
-    return shape.levelOf(binding.mask()) >= 0
-        && IntStream.range(0, watchedUntilNs.length)
-            .filter(state -> met == UNKNOWN || state == met)
-            .mapToObj(state -> shape.lines(event.route().trigger(), state))
-            .flatMap(Arrays::stream)
-            .anyMatch(Line::fails);
+    return IntStream.range(0, watchedUntilNs.length)
+        .filter(state -> met == UNKNOWN || state == met)
+        .mapToObj(state -> shape.lines(event.route().trigger(), state))
+        .flatMap(Arrays::stream)
+        .anyMatch(line ->
+            line.fails() || (line.keepsCopy() && shape.levelOf(binding.mask()) >= 0));
   }
 
   /** The state of a binding's instance at an earlier time, or of the one that it would copy. */

@@ -132,7 +132,7 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          boolean hasStood = hindsight.hasStoodSince(doubt.binding, eventNs);
+          boolean hasStood = hindsight.hasStoodSince(doubt.binding, eventNs, event.timeNs());
           String failure = hasStood ? failure(doubt.attempt(event.step(shape))) : null;
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
@@ -146,8 +146,8 @@ final class Losses {
             judge.dropped(doubt, null, past, failure(past), event, drop);
           } else if (!judge.dropped(
                   doubt, row, doubt.attempt(event.step(shape)), failure, event, drop)
-              && !hasStood
-              && hindsight.mayHaveFailed(doubt.binding, event, eventNs)) {
+              && (!hasStood || row == null)
+              && hindsight.mayHaveMattered(doubt.binding, event, eventNs)) {
             judge.concerns(doubt, row, null, null, event, drop);
           }
           keep(doubt, event);

@@ -250,6 +250,27 @@ class DoubtLifetimeTest {
   }
 
   @Test
+  void butNotIfAnOldTextHasReportedThat() {
+    String rules =
+        """
+        event hold(k: key) event capture(k: key) event release(k: key)
+        rule r per k { expect hold followed by capture or release within 10s, never both for %dm }
+        """;
+    RuleSet edited = RuleSet.compile(rules.formatted(2));
+    event(0, "hold");
+    event(7, "hold");
+
+    assertThat(
+            failures(
+                Program.of(
+                    List.of(
+                        AppliedRules.always(RuleSet.compile(rules.formatted(1))),
+                        new AppliedRules(edited, at(2), edited.events().keySet())),
+                    0)))
+        .containsExactly("suspect 17", "violation 10");
+  }
+
+  @Test
   void twoDistinctValuesAreTooManyWhateverWasDroppedBetweenThem() {
     trace.event(0, "pay", Map.of("k", "k1", "card", "a"));
     trace.event(1, "pay", Map.of("k", "k1", "card", "b")).lost();

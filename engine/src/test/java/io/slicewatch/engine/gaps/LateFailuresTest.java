@@ -67,6 +67,45 @@ class LateFailuresTest extends Scenarios {
     assertThat(suspects("r")).containsExactlyInAnyOrder("a: too soon", "a: shut");
   }
 
+  @Test
+  void anEventThatWouldHaveBegunAnEarlierInstanceNamesItsBinding() {
+    trace.notice(new Opened(at(0), silent(0, "close")));
+    trace.close(1, "a").arrivingAt(60).hold(2, "a", "h").reopen(3, "a").close(4, "a");
+    trace.notice(new Ended(at(60), GAP, at(60), true));
+
+    assertThat(verdicts(CLOSED)).contains("a 1 inconclusive");
+  }
+
+  @Test
+  void aChildThatHasEndedIsNotTakenForACopyOfItsParent() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event found(account: key) event lock(account: key, hold: key)
+                event unlock(account: key, hold: key)
+                event hold(account: key, hold: key, amount: int)
+                rule r per account, hold {
+                  state start { on found -> open  on lock -> shut }
+                  state open  { on lock -> shut }
+                  state shut  { on hold fail "shut"  on unlock -> done }
+                }
+                """));
+    step(1, "found").event(2, "lock", Map.of("account", "a", "hold", "h"));
+    silence(5, 60);
+    trace.hold(10, "a", "h").arrivingAt(60);
+    trace.event(20, "unlock", Map.of("account", "a", "hold", "h"));
+
+    assertThat(suspects("r")).containsExactly("a: shut");
+  }
+
+  @Test
+  void anEventThatLacksAKeyIsReportedUnderThoseThatItHas() {
+    trace.hold(1, "a", "h").close(2, "a").capture(3, "h", 1).arrivingAt(60).release(4, "h");
+
+    assertThat(verdicts(ENDS)).contains("h 3 inconclusive");
+  }
+
   private static Program door(String states) {
     return Program.of(
         RuleSet.compile(

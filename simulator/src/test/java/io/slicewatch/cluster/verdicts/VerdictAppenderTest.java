@@ -11,7 +11,9 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -125,6 +127,22 @@ class VerdictAppenderTest implements Log, Actor {
     world.runFor(Duration.ofSeconds(1));
 
     assertThat(stored.stream()).containsExactly(0, 1, 3);
+  }
+
+  /** A new release replays what an earlier one reported, and may then only suspect it. */
+  @Test
+  @KnownBug("N174")
+  void aViolationOfAnEarlierReleaseIsNotFollowedByItsSuspect() {
+    publish(0, 1, _ -> 7);
+    settle();
+    appender = lead(1 << 20);
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(Verdicts.suspect(verdict(0, 7), "upgrade: a round may be unseen", List.of()));
+
+    appender.publish(Address.shard(0, 2), new Publish(0, builder.take()));
+    world.runUntil(() -> entries.size() > 1, Duration.ofSeconds(1));
+
+    assertThat(entries).hasSize(1);
   }
 
   private VerdictAppender lead(long memoryBytes) {
