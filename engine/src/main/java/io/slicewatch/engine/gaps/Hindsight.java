@@ -177,8 +177,7 @@ final class Hindsight {
         .filter(state -> met == UNKNOWN || state == met)
         .mapToObj(state -> shape.lines(event.route().trigger(), state))
         .flatMap(Arrays::stream)
-        .anyMatch(line ->
-            line.fails() || (line.keepsCopy() && shape.levelOf(binding.mask()) >= 0));
+        .anyMatch(line -> line.fails() || (line.keepsCopy() && shape.levelOf(binding.mask()) >= 0));
   }
 
   /** The state of a binding's instance at an earlier time, or of the one that it would copy. */
