@@ -1,6 +1,6 @@
 # V8: a post without a time was blamed for slow answers, a slow link or the post before it
 
-State: fixed
+State: partly fixed
 
 **Found by** models on real processes: the check of promises under faults, and a tester of senders. One part came from new simulator seeds.
 
@@ -27,4 +27,6 @@ can delay the alerts of types that are posted without times by up to 3 s, by lea
 A node that has just started answers a post up to 3 s later than it did.
 
 **Wrong guess.** A test first asked lanes to wait for a node from its join. That would not have helped: the retry goes to another node before anyone hears of the 503. And a node that takes over 1.2 s to start would have counted as silent.
-The test was replaced. A node that has not reached its cluster after 3 s answers 503, and for its client that is the same as reaching no node.
+The test was replaced.
+
+**Left.** A node that is not ready after 3 s still answers 503: [N165](N165-slow-join-turns-posts-away.md).

@@ -3,6 +3,8 @@ package io.slicewatch.cluster.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,25 @@ class JoiningNodeTest {
     reportFor(3000);
 
     assertThat(rig.frontier.ofType("tick")).isLessThanOrEqualTo(joinedNs);
+  }
+
+  @Test
+  @KnownBug("N165")
+  void aPostThatItTurnedAwayBeforeThenIsInAGap() {
+    rig.tell(new Post.Expect(Set.of("tick")));
+    rig.join(JOINING);
+    reportFor(3000);
+    long turnedAwayNs = rig.nowNs();
+    reportFor(2000);
+
+    rig.join(JOINING.withBoot(1));
+    reportFor(300);
+    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), turnedAwayNs, 0, 0));
+    reportFor(300);
+
+    assertThat(rig.notices)
+        .anyMatch(notice ->
+            notice instanceof GapNotice.Stretch stretch && stretch.gap().fromNs() <= turnedAwayNs);
   }
 
   private void reportFor(int ms) {

@@ -86,7 +86,11 @@ final class LaneRig implements Log {
   }
 
   void tell(Message message) {
-    lane.receive(Address.agent(0), message);
+    tell(0, message);
+  }
+
+  void tell(int fromNode, Message message) {
+    lane.receive(Address.agent(fromNode), message);
   }
 
   void post(Post post) {
