@@ -52,7 +52,8 @@ class SuspendedEmitterTest extends ClusterScenario {
     RuleSet rules = RuleSet.compile(RULES);
     List<Application> crowd =
         IntStream.range(0, others)
-            .mapToObj(i -> new Application(cluster, "till" + i, List.of(rules.event("order")), 1 << 20, 100))
+            .mapToObj(i ->
+                new Application(cluster, "till" + i, List.of(rules.event("order")), 1 << 20, 100))
             .toList();
     Application shop =
         new Application(

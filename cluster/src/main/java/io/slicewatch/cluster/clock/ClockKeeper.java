@@ -152,7 +152,8 @@ public final class ClockKeeper {
     boolean objects = probe.pushedNs() > 0 && clock.steppedSinceNs(nowNs - OWN_STEP_NS) == 0;
     pushed.hear(node, objects ? probe.pushedNs() : null, nowNs);
     // A longer jump would have been a leap, so one node that was pushed further has stopped.
-    boolean counts = pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
+    boolean counts =
+        pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
     if (objects && counts && pushed.heed()) {
       clock.noteGuess(clock.nowNs());
     }
