@@ -1,6 +1,6 @@
 # N137: error bounds let gaps spare steps that they could not have touched
 
-State: fixed
+State: partly fixed
 
 **Found by** models: one read the fix of [V4](V4-races-at-the-edges-of-gaps.md), and one ran the simulator's seed 910192.
 
@@ -13,4 +13,5 @@ State: fixed
 
 **Cost.** None.
 
-**What remains by design.** For a binding that a gap has touched, or that has no row, a bound still widens gaps at both ends.
+**Left.** For a binding that a gap has touched, or that has no row, a bound still widens gaps at both ends, so a certain violation is a suspect. It errs only towards doubt.
+`GapsInRacesTest.norDoesItForABindingThatTheGapHasTouched` is expected to fail.

@@ -1,6 +1,6 @@
 # N43: after `vouch --restored`, a shard with both twins on those two nodes never ran
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tried to break the [fix of V28](V28-held-back-and-restored-vouch.md) on real processes.
 
@@ -28,5 +28,7 @@ A throwaway test passed on 200 seeds, with 3 to 5 nodes, parents, a move under w
 **Cost.** A flag for each copy in the map, a number for each lane in a checkpoint's header, and a reason for gaps. After such a vouch there are two or three `vanished` gaps in place of one, even if the disk was not old,
 and one twin of each shard fetches a state. While a `vanished` or `forgotten` gap counts, twins that differ for another reason are not reported.
 
-**Left.** By reading, not tried: a copy that had read further than every running one, and is away during the vouch, skips some new entries. Its own gap covers their events, but not a notice among them that
-a source has fallen silent. Verdicts that only the lost disk stored are gone.
+**Left.** By reading: a copy that had read further than every running one, and is away during the vouch, skips some new entries. Its own gap covers their events, but not a notice among them that
+a source has fallen silent, so a false violation is possible. No test shows it. A model tried in the simulator, with 5 and 7 nodes: it paused the other nodes for the lane's last 4 s, killed the source, and kept
+one node away for 8 to 60 s of the vouch. No run had a violation. It did not check that the copy skipped the notice, so that proves nothing. When the node that was away held the verdict log together with the lost
+one, no verdict came in two minutes after its return; that was not explained. Verdicts that only the lost disk stored are gone.

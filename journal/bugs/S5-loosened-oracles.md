@@ -11,7 +11,7 @@ State: partly fixed
 | After any fault of a node's clock, a lost event's gap could lie anywhere earlier, and its slice could have false violations | Both exemptions are gone |
 | A wrong clock excused a gap from the start of the run | It reaches back by that clock's error |
 | One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
-| A step could be both the scout's violation and a suspect | It breaks `SCOUT_AGREES`, which [V23](V23-violation-or-suspect-by-chance.md) has fixed |
+| A step could be both the scout's violation and a suspect | No seed is excused from `SCOUT_AGREES`, but that was redefined. It fails only if the suspect is stored after the violation, and so allows what is left of [V23](V23-violation-or-suspect-by-chance.md) |
 | Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
 | `RacesPropertyTest` gave all events one bound in rules that store times | Gone. `StoredTimes` has made it needless, and 2,500 seeds pass without it |
 | Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |
@@ -24,16 +24,19 @@ Some checks failed right runs, and were replaced:
 | `ClockLimits` | Clocks counted as settled 8 s after a fault, even if the cluster had no leader until its operator acted | The trouble lasts until then |
 | No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power with a cut, a delay or a pause, or after two that left no node with the time |
 | An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
-| Posts of one client with one stamp are in the order of their sending | In seed 64000117 a failure under a `delayed` gap seemed to have no verdict. A client had given up on a `hold` in a paused node, and then sent the `capture` there. Both got one stamp, and their random incarnations put the `capture` first, so no step failed. Only a post that follows a 200 is promised an order. The guess that V21's fix had lost the verdict was wrong | A binding's verdicts must match the trace with such ties in one order or the other. The same history passes with that change alone |
-| Suspects may be sampled from when a mass loss truly began | In seed 70003470 a suspended source stamped its lost events 4 s early, so the loss and its sampling lay there | From the earlier of that and the source's own reading of the time |
+| Posts of one client with one stamp are in the order of their sending | In seed 64000117 a failure under a `delayed` gap seemed to have no verdict. A client had given up on a `hold` in a paused node, and then sent the `capture` there. Both got one stamp, and their random incarnations put the `capture` first, so no step failed. Only a post that follows a 200 is promised an order. The guess that V21's fix had lost the verdict was wrong | A binding's verdicts must match the trace with a post that was given up either before or after those that tie with it. Other ties keep their order |
+| Suspects may be sampled from when a mass loss truly began | In seed 70003470 a suspended source stamped its lost events 4 s early, so the loss and its sampling lay there | From the earlier of that and a suspended source's own reading of the time. That excuses sampling, and no other doubt |
 
 A model that had written none of this then read every changed test. It found 35 changes sound, and six that were looser than they need be. Five were tightened: a guess is excused only if
 no node had the time, a wait for a vouch only while no leader gave it, and a late gap only for the events that it overlaps. Two marks of fixed bugs went. The old seeds also run
 without the new fault, which had changed their draws.
 
 The sixth was that the reference interpreter shares `Handover` with the product, so tests of edits compared that decision with itself. `EditsKeepTheirPromiseTest` now runs each text alone over
-the whole trace, with no handover. A step of a live instance that breaks both must have a violation or a suspect by then, and a violation must break one. It fails on the code from before the second fix of
+the whole trace, with no handover. A step of a live instance that breaks both must have a violation or a suspect by then, and each violation must have a failure of its own. It fails on the code from before the second fix of
 [V37](V37-handing-keys-to-a-new-text.md). In the first draft of that fix it found a key that was forgotten at an event on which only the past makes the new text fail.
+
+A second such review found that this check let one failure pay for many violations, and dropped a key once its old instance had ended. Its stricter form shows N172,
+[N171](N171-edit-shifts-a-keys-rounds.md) and what is left of V37, and found [N140](N140-failure-again-after-an-edit.md).
 
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
@@ -42,4 +45,5 @@ the whole trace, with no handover. A step of a live instance that breaks both mu
 - Seed 63000155 has a suspect where the oracle demands a violation. That is [N130](N130-proofs-through-readers.md).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
+- `RuleJudge.firstPartlyLateNs` compares a gap's cluster time with true time, which can misjudge under wrong clocks, and one such event excuses the rest of its slice.
 - `faultcheck`'s failing of a lawful mass loss was not looked at.

@@ -1,6 +1,6 @@
 # V21: a node's restart under posts without times blinded rules for every key
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, in a review of what the docs admit, and reproduced in the simulator and on real processes.
 
@@ -27,5 +27,5 @@ Logging each delayed event as a late one as well was dropped on paper: an event 
 
 **Cost.** The lane hashes the keys of every post without times, and logs 4 bytes for each new one during a wait. A rule keeps up to 256 KiB more in each shard. There is a new kind of notice, which checkpoints hold.
 
-**What remains by design.** The filter wrongly has one key in 70 at 100,000 keys, and most at a million, which is 60,000 new keys a second. Those failures stay suspects. Exact keys would take memory without a
-limit, in every shard. `status` still lists the gap, which does still bear on the posted keys.
+**Left.** The filter wrongly has one key in 70 at 100,000 keys, and most at a million, which is 60,000 new keys a second. Those failures stay suspects, which is this bug at a higher rate. Exact keys would take memory without a
+limit, in every shard. `GapScenariosTest.aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact` gets 24 violations of 100, and is expected to fail. The smaller cases pin their counts. `status` still lists the gap, which does still bear on the posted keys.

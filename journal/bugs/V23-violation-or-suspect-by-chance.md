@@ -1,6 +1,6 @@
 # V23: whether a step was a violation or a suspect depended on batches, restarts and the scout
 
-State: fixed
+State: partly fixed
 
 **Found by** models, with seeded searches and the simulator, and by trying the documented limits.
 
@@ -28,4 +28,6 @@ reasoning would still leave late events and gaps that are told late. Withdrawing
 
 **Cost.** 28 bytes for each violation of the scout. While all of a rule's types are overdue, a few more alerts wait for them.
 
-**What remains by design.** Such a step is a violation if a scout got to it, and otherwise a suspect. Both are right. If the suspect is stored first, the violation follows it, as one that was held back does.
+**Left.** Such a step is still a violation if a scout got to it, and otherwise a suspect. Neither is false, but the verdict depends on timing, which is this bug. If the suspect is stored first, the
+violation follows it, as one that was held back does. `SCOUT_AGREES` allows all of that, and fails only on a violation that is followed by its suspect. `ScoutAndClockGapTest.andItIsTheSameWithNoScout` sends
+the same events while both twins are paused, gets a suspect, and is expected to fail.

@@ -1,6 +1,6 @@
 # V37: an edit blamed a child, left hosts unwatched, or never reached a busy key
 
-State: fixed
+State: partly fixed
 
 **Found by** models that tested rule changes on real nodes, and that followed up suspicions from reading.
 
@@ -42,4 +42,10 @@ out now lingers too, if the edit changed its lines. With `--fresh` there is no p
 **Cost.** After a limit is raised by a change, each key that passes the old one may get one suspect. After that suspect its total starts from the edit, behind the `past` gap. A busy key that keeps
 the old limit of a total keeps the old version running. A failing line that only reads, such as an audit of the total, does not end a lingering instance, and may give more suspects.
 
-**Left.** A key that has no instance at the edit is covered only by the `past` gap.
+**Left.** In three cases a step breaks both texts, and only the rule's `past` gap, which names no binding, tells of it. Each has a case in `EditsKeepTheirPromiseTest` that is expected to fail.
+
+| Case | Test |
+|---|---|
+| The key has no instance at the edit | `soIsAKeyThatHadNoInstance` |
+| A lingering instance ends with its first suspect, so the key's next failures may get no verdict | `eachFailureOfALiveInstanceHasAVerdictOfItsOwn` |
+| The old instance has ended, and the new text is out of step: [N171](N171-edit-shifts-a-keys-rounds.md) | `aKeyIsStillToldOfOnceItsOldInstanceHasEnded` |

@@ -1,6 +1,6 @@
 # V42: after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that followed the runbooks on real processes.
 
@@ -17,3 +17,6 @@ snapshot moves those instances there. Under a raised limit each of their events 
 
 Release baf7057 counted on and left no sign. So in its snapshots of such a version, every instance that has reached the first limit is moved, unless it began after a later change of rules.
 A run on real nodes through all three releases gave the right verdicts; no stored folder covers that path. The cost is needless suspects for those keys, if the limit is raised. `inspect` and evidence show the states `over` and `perhaps_over`. See also [N24](N24-upgrade-changes-a-meaning.md).
+
+**Left.** If the first twin takes over two minutes, the second upgrades its own checkpoint, and they may differ. No test shows that, or the difference itself: it needs a folder of 0.1.0 whose twins' cuts lie on
+either side of a step that the upgrade treats differently, and none was made in time.

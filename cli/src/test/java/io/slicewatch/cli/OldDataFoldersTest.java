@@ -5,6 +5,7 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -154,8 +155,8 @@ class OldDataFoldersTest {
       client.call("POST", "/v1/events?on_arrival=true", List.of(swipe, swipe, swipe));
 
       assertThat(eventually(() -> verdicts(client, "more than 5"), found -> found.size() > 2))
-          .extracting(v -> v.path("verdict").asString() + " " + v.path("suspect").asBoolean(false))
-          .containsExactly("inconclusive true", "inconclusive true", "violation false");
+          .extracting(v -> kindOf(v) + " " + v.path("binding").path("badge").asString())
+          .containsExactly("suspect b", "suspect b", "violation b");
     }
   }
 
@@ -178,9 +179,9 @@ class OldDataFoldersTest {
       String rule = "\"rule\":\"settled_for\"";
 
       assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 1))
-          .extracting(v -> v.path("verdict").asString() + " " + v.path("binding").path("k"))
+          .extracting(v -> kindOf(v) + " " + v.path("binding").path("k") + v.path("message"))
           .containsExactlyInAnyOrder(
-              "inconclusive \"settled_for-1\"", "violation \"settled_for-0\"");
+              "suspect \"settled_for-1\"\"b after c\"", "violation \"settled_for-0\"\"c after b\"");
     }
   }
 
@@ -194,6 +195,23 @@ class OldDataFoldersTest {
       assertThat(eventually(() -> verdicts(client, "after release"), found -> !found.isEmpty()))
           .extracting(v -> v.path("verdict").asString())
           .containsExactly("violation");
+    }
+  }
+
+  /**
+   * Nothing that 0.1.0 stored tells whether h1 had a second hold, which would have timed out. So the
+   * rule has to say that it may have missed a failure.
+   */
+  @Test
+  @KnownBug("N24")
+  void aRuleSaysThatAnOverlookedRoundMayHaveTimedOut() throws IOException {
+    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      post(client, 0, Map.of("event", "hold", "hold", "new"));
+      eventually(() -> verdicts(client, "{\"hold\":\"new\"}"), found -> !found.isEmpty());
+
+      assertThat(verdicts(client, "\"rule\":\"settled\""))
+          .anyMatch(v -> kindOf(v).equals("inconclusive") && v.path("binding").isEmpty());
     }
   }
 
@@ -263,6 +281,10 @@ class OldDataFoldersTest {
     if (!isFirstRelease) {
       doubts.writeTail();
     }
+  }
+
+  private static String kindOf(JsonNode verdict) {
+    return verdict.path("suspect").asBoolean(false) ? "suspect" : verdict.path("verdict").asString();
   }
 
   private static boolean isFirstRelease(String version) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.reference.Finding;
@@ -11,15 +12,20 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,6 +34,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * violation. The interpreter only runs each text over the whole trace, and is told of no edit.
  */
 class EditsKeepTheirPromiseTest {
+  private static final int SEEDS = 300;
+  private static final int ONCE_FAILED = 301;
   private static final int EDITS_TRIED = 8;
   private static final Pattern NUMBER = Pattern.compile("\\b\\d+(?=ms| times| distinct|\\))");
   private static final String EVENTS =
@@ -72,25 +80,100 @@ class EditsKeepTheirPromiseTest {
           """);
 
   static IntStream seeds() {
-    return RandomCase.seeds(300);
+    return IntStream.concat(RandomCase.seeds(SEEDS), IntStream.of(ONCE_FAILED));
+  }
+
+  /** What the old text has for a key, in a run over the whole trace. */
+  private enum Instance {
+    LIVE_SINCE_THE_EDIT,
+    ENDED_SINCE_THE_EDIT,
+    NONE_AT_THE_EDIT
+  }
+
+  private record Failure(Finding finding, Instance instance) {}
+
+  /** What the engine said of an edit, and what each text says alone. */
+  private record Edit(
+      String story,
+      long timeNs,
+      List<Verdict> verdicts,
+      List<Finding> ofOld,
+      List<Finding> ofNew,
+      List<Failure> ofBoth) {
+    List<Finding> told(Predicate<Verdict> isWanted) {
+      return verdicts.stream().filter(isWanted).map(Fleet::finding).toList();
+    }
+
+    List<Finding> alerts() {
+      return told(v -> (v.isViolation() || v.suspect()) && v.timeNs() >= timeNs);
+    }
+
+    List<Finding> failuresOfBoth(Instance instance) {
+      return ofBoth.stream().filter(f -> f.instance == instance).map(Failure::finding).toList();
+    }
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void ofRandomRules(int seed) {
-    RandomCase given = new RandomCase(seed, 1, 60);
-    for (int i = 0; i < EDITS_TRIED; i++) {
-      check(given, i == 0 ? given.writer.file(1) : mutated(given));
-    }
+    randomEdits(seed).forEach(EditsKeepTheirPromiseTest::check);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void ofRulesThatKeepAKeyBusy(int seed) {
+    List<Edit> edits = busyEdits(seed).toList();
+    edits.forEach(EditsKeepTheirPromiseTest::check);
+    edits.forEach(EditsKeepTheirPromiseTest::assertNoFailureCountsTwice);
+  }
+
+  @Test
+  @KnownBug("N140")
+  void noFailureOfARandomRuleCountsTwice() {
+    IntStream.range(0, SEEDS)
+        .boxed()
+        .flatMap(EditsKeepTheirPromiseTest::randomEdits)
+        .forEach(EditsKeepTheirPromiseTest::assertNoFailureCountsTwice);
+  }
+
+  @Test
+  @KnownBug("N171")
+  void aKeyIsStillToldOfOnceItsOldInstanceHasEnded() {
+    allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.ENDED_SINCE_THE_EDIT));
+  }
+
+  @Test
+  @KnownBug("V37")
+  void soIsAKeyThatHadNoInstance() {
+    allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
+  }
+
+  @Test
+  @KnownBug("V37")
+  void eachFailureOfALiveInstanceHasAVerdictOfItsOwn() {
+    allBusyEdits()
+        .forEach(edit ->
+            assertThat(unmatched(edit.failuresOfBoth(Instance.LIVE_SINCE_THE_EDIT), edit.alerts()))
+                .as(edit.story)
+                .isEmpty());
+  }
+
+  private static Stream<Edit> randomEdits(int seed) {
+    RandomCase given = new RandomCase(seed, 1, 60);
+    return edits(given, i -> i == 0 ? given.writer.file(1) : mutated(given));
+  }
+
+  private static Stream<Edit> allBusyEdits() {
+    return IntStream.range(0, SEEDS).boxed().flatMap(EditsKeepTheirPromiseTest::busyEdits);
+  }
+
+  private static Stream<Edit> busyEdits(int seed) {
     RandomCase given = new RandomCase(seed, 60, start -> busy(start, seed));
-    for (int i = 0; i < EDITS_TRIED; i++) {
-      check(given, busy(given, i < 2 ? given.random.nextInt(BUSY.size()) : seed));
-    }
+    return edits(given, i -> busy(given, i < 2 ? given.random.nextInt(BUSY.size()) : seed));
+  }
+
+  private static Stream<Edit> edits(RandomCase given, IntFunction<String> text) {
+    return IntStream.range(0, EDITS_TRIED).mapToObj(text).flatMap(each -> run(given, each).stream());
   }
 
   private static String busy(RandomCase given, int choice) {
@@ -124,16 +207,16 @@ class EditsKeepTheirPromiseTest {
         + (rest.startsWith("ms") ? duration(given) + rest.substring(2) : small(given, 1, 4) + rest);
   }
 
-  private static void check(RandomCase given, String edit) {
+  private static Optional<Edit> run(RandomCase given, String edit) {
     RuleSet edited;
     try {
       edited = RuleSet.compile(edit);
     } catch (RuleException _) {
-      return;
+      return Optional.empty();
     }
     Rule old = given.rules.rules().getFirst();
     if (RuleChange.kindOf(old, edited.rules().getFirst()) != RuleChange.Kind.CHANGED) {
-      return;
+      return Optional.empty();
     }
     long editNs = given.someTimeNs();
     List<AppliedRules> history =
@@ -146,24 +229,56 @@ class EditsKeepTheirPromiseTest {
     List<Finding> ofNew = Interpreter.check(edited, given.trace, given.endNs);
     if (!ofOld.stream().allMatch(Finding::isViolation)
         || !ofNew.stream().allMatch(Finding::isViolation)) {
-      return;
+      return Optional.empty();
     }
     String story = "%s%nat %d becomes%n%s".formatted(given.text, editNs, edit);
-
-    assertThat(verdicts.stream().filter(Verdict::isViolation).map(Fleet::finding))
-        .as("violations that keep both texts, of %s", story)
-        .allMatch(told ->
-            ofOld.contains(told)
-                || hasFailure(ofNew, told.binding(), Long.MIN_VALUE, told.timeNs()));
-    List<Finding> told =
-        verdicts.stream().filter(v -> v.isViolation() || v.suspect()).map(Fleet::finding).toList();
-    assertThat(failuresOfBoth(given, edited.rules().getFirst(), editNs))
-        .as("unreported failures of both texts, of %s", story)
-        .allMatch(each -> hasFailure(told, each.binding(), editNs, each.timeNs()));
+    List<Failure> ofBoth = failuresOfBoth(given, edited.rules().getFirst(), editNs);
+    return Optional.of(new Edit(story, editNs, verdicts, ofOld, ofNew, ofBoth));
   }
 
-  /** The steps at which both texts fail, of old instances that were live at the time of an edit. */
-  private static List<Finding> failuresOfBoth(RandomCase given, Rule edited, long editNs) {
+  private static void check(Edit edit) {
+    List<Finding> left = new ArrayList<>(edit.told(Verdict::isViolation));
+    edit.ofOld.forEach(left::remove);
+    assertThat(unmatched(left, edit.ofNew))
+        .as("violations with no failure of their own, of %s", edit.story)
+        .isEmpty();
+    assertFirstIsTold(edit, Instance.LIVE_SINCE_THE_EDIT);
+  }
+
+  /** Both texts may report one step. But a failure that either has reported pays for no other. */
+  private static void assertNoFailureCountsTwice(Edit edit) {
+    List<Finding> left = new ArrayList<>(edit.told(Verdict::isViolation));
+    List<Finding> unreported = new ArrayList<>(edit.ofNew);
+    unreported.removeIf(real -> hasStep(left, real));
+    left.removeIf(told -> edit.ofOld.contains(told) || hasStep(edit.ofNew, told));
+    assertThat(unmatched(left, unreported))
+        .as("violations whose failure was reported already, of %s", edit.story)
+        .isEmpty();
+  }
+
+  /** A key that breaks both texts has had a verdict since the edit. */
+  private static void assertFirstIsTold(Edit edit, Instance instance) {
+    List<Finding> alerts = edit.alerts();
+    assertThat(edit.failuresOfBoth(instance))
+        .as("unreported failures of both texts, of %s", edit.story)
+        .allMatch(each -> alerts.stream().anyMatch(told -> isNoLater(told, each)));
+  }
+
+  /** Gives each finding its own partner, of its binding and no later, and returns the rest. */
+  private static List<Finding> unmatched(List<Finding> findings, List<Finding> partners) {
+    List<Finding> free = new ArrayList<>(partners);
+    List<Finding> left = new ArrayList<>();
+    for (Finding each : findings.stream().sorted(comparingLong(Finding::timeNs)).toList()) {
+      free.stream()
+          .filter(partner -> isNoLater(partner, each))
+          .findFirst()
+          .ifPresentOrElse(free::remove, () -> left.add(each));
+    }
+    return left;
+  }
+
+  /** The steps after an edit at which both texts fail. */
+  private static List<Failure> failuresOfBoth(RandomCase given, Rule edited, long editNs) {
     Interpreter old = new Interpreter(given.rules.rules().getFirst());
     Interpreter next = new Interpreter(edited);
     List<Consumer<Interpreter>> steps = new ArrayList<>();
@@ -178,15 +293,20 @@ class EditsKeepTheirPromiseTest {
     }
     steps.add(each -> each.advance(given.endNs));
     old.advance(editNs - 1);
-    Set<Map<String, String>> live = new HashSet<>(old.bindings());
-    List<Finding> failures = new ArrayList<>();
+    next.advance(editNs - 1);
+    Map<Map<String, String>, Instance> instances = new HashMap<>();
+    old.bindings().forEach(binding -> instances.put(binding, Instance.LIVE_SINCE_THE_EDIT));
+    List<Failure> failures = new ArrayList<>();
     for (Consumer<Interpreter> step : steps) {
       List<Finding> ofNew = findingsOf(step, next);
-      findingsOf(step, old).stream()
-          .filter(each -> live.contains(each.binding()))
-          .filter(each -> hasFailure(ofNew, each.binding(), each.timeNs(), each.timeNs()))
-          .forEach(failures::add);
-      live.retainAll(old.bindings());
+      for (Finding each : findingsOf(step, old)) {
+        if (hasStep(ofNew, each)) {
+          failures.add(
+              new Failure(each, instances.getOrDefault(each.binding(), Instance.NONE_AT_THE_EDIT)));
+        }
+      }
+      instances.replaceAll(
+          (binding, was) -> old.bindings().contains(binding) ? was : Instance.ENDED_SINCE_THE_EDIT);
     }
     return failures;
   }
@@ -197,10 +317,11 @@ class EditsKeepTheirPromiseTest {
     return interpreter.findings().stream().skip(known).toList();
   }
 
-  private static boolean hasFailure(
-      List<Finding> findings, Map<String, String> binding, long fromNs, long untilNs) {
-    return findings.stream()
-        .anyMatch(each ->
-            each.binding().equals(binding) && fromNs <= each.timeNs() && each.timeNs() <= untilNs);
+  private static boolean hasStep(List<Finding> findings, Finding step) {
+    return findings.stream().anyMatch(each -> isNoLater(each, step) && isNoLater(step, each));
+  }
+
+  private static boolean isNoLater(Finding one, Finding other) {
+    return one.binding().equals(other.binding()) && one.timeNs() <= other.timeNs();
   }
 }

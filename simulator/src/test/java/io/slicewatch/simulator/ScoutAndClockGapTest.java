@@ -11,7 +11,9 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,17 +42,35 @@ class ScoutAndClockGapTest extends ClusterScenario {
 
   @Test
   void aStepHasOneVerdictThoughTheOverdueSourceWasSuspended() {
+    assertTheStepIsAViolation(false);
+  }
+
+  /** No scout gets to the step, since the nodes of both twins are paused until the gap is known. */
+  @Test
+  @KnownBug("V23")
+  void andItIsTheSameWithNoScout() {
+    assertTheStepIsAViolation(true);
+  }
+
+  private void assertTheStepIsAViolation(boolean pausesTwins) {
     Application till = connect("till", "lock", "open");
     Application sleeper = connect("sleeper", "open");
     run(1_000);
     sleeper.host().suspend();
     run(1_000);
+    List<Host> paused =
+        pausesTwins
+            ? cluster.map().shards().stream().map(copy -> world.host(copy.node())).toList()
+            : List.of();
+    paused.forEach(Host::pause);
     till.emit("lock", Map.of("id", "a"));
     till.emit("open", Map.of("id", "a"));
     run(4_000);
     sleeper.host().resume();
     sleeper.emit("open", Map.of("id", "b"));
-    run(20_000);
+    run(2_000);
+    paused.forEach(Host::resume);
+    run(18_000);
 
     assertThat(subscriber.verdicts())
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))

@@ -14,6 +14,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -194,10 +195,35 @@ class GapScenariosTest extends Scenarios {
             "other 51 neither captured nor released");
   }
 
-  /** Five such filters do not fit, and forty gaps are too many to be kept apart. */
+  /**
+   * Five such filters do not fit, and forty gaps are too many to be kept apart. The hash is fixed,
+   * and so is the number of the 100 other keys that a filter does not mistake.
+   */
   @ParameterizedTest
-  @CsvSource({"1, 100000, 1", "40, 100000, 1", "5, 20000, 5", "40, 100, 40"})
-  void delayedGapsWithVeryManyKeysLeaveNearlyAllOtherKeysExact(int gaps, int keys, int waits) {
+  @CsvSource({"1, 100000, 1, 100", "40, 100000, 1, 100", "5, 20000, 5, 97", "40, 100, 40, 100"})
+  void delayedGapsWithVeryManyKeysLeaveNearlyAllOtherKeysExact(
+      int gaps, int keys, int waits, int exact) {
+    delayPostsOfManyKeys(gaps, keys, waits);
+
+    assertThat(verdicts(SETTLED))
+        .filteredOn(summary -> !summary.endsWith("inconclusive"))
+        .hasSize(exact)
+        .allMatch(summary -> summary.startsWith("other"));
+    assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
+        .isEqualTo(run());
+  }
+
+  @Test
+  @KnownBug("V21")
+  void aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact() {
+    delayPostsOfManyKeys(1, 1_000_000, 1);
+
+    assertThat(verdicts(SETTLED))
+        .filteredOn(summary -> summary.startsWith("other") && !summary.endsWith("inconclusive"))
+        .hasSize(100);
+  }
+
+  private void delayPostsOfManyKeys(int gaps, int keys, int waits) {
     for (int i = 0; i < 100; i++) {
       trace.hold(0, "a", "other" + i).hold(0, "a", "posted" + i);
     }
@@ -221,13 +247,6 @@ class GapScenariosTest extends Scenarios {
         trace.notice(new GapNotice.Narrowed(at(27), late, posted));
       }
     }
-
-    assertThat(verdicts(SETTLED))
-        .filteredOn(summary -> !summary.endsWith("inconclusive"))
-        .hasSizeGreaterThan(90)
-        .allMatch(summary -> summary.startsWith("other"));
-    assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
-        .isEqualTo(run());
   }
 
   @ParameterizedTest

@@ -418,6 +418,12 @@ class GapsPropertyTest {
     assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
         .as(given.text)
         .isEqualTo(expected.stream().sorted().toList());
+    assertThat(verdicts)
+        .filteredOn(v -> v.rule().version() == oldVersion && v.suspect())
+        .map(v -> step(Fleet.finding(v)) + v.message())
+        .as(given.text)
+        .containsExactlyInAnyOrderElementsOf(
+            old.suspects().stream().map(real -> step(real) + real.message()).toList());
     List<Verdict> newer = verdicts.stream().filter(v -> v.rule().version() != oldVersion).toList();
     assertThat(unfounded(edited, newer, interpret(edited, given.trace, given.endNs)))
         .as(edited.rules().getFirst().text())

@@ -77,6 +77,29 @@ final class GapsInRacesTest extends StampedScenarios {
     assertThat(failures(DOOR)).containsExactly(kind + " 5000");
   }
 
+  /** Whatever the gap held, the door was locked again after it. */
+  @Test
+  @KnownBug("N137")
+  void norDoesItForABindingThatTheGapHasTouched() {
+    emit(500, 1, "guard", "lock");
+    gap("unlock", 1000, 2000);
+    emit(2500, 1, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+    lifted(900);
+
+    assertThat(failures(DOOR)).containsExactly("violation 5000");
+  }
+
+  @Test
+  void thatBindingsFailureIsAViolationWithNoLift() {
+    emit(500, 1, "guard", "lock");
+    gap("unlock", 1000, 2000);
+    emit(2500, 1, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("violation 5000");
+  }
+
   @ParameterizedTest
   @CsvSource({"order, violation", "ship, suspect"})
   void aGapInADeadlinesBoundSparesItOnlyIfItsTypesMatterInThatState(String type, String kind) {

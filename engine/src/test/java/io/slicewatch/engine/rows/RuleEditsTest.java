@@ -8,6 +8,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -383,6 +384,61 @@ class RuleEditsTest {
           .extracting(Verdict::kind)
           .containsExactly(kind);
     }
+  }
+
+  /** The true windows start at 1 s and 16 s. The new text starts one at 9 s. */
+  @Test
+  @KnownBug("N171")
+  void aTotalsWindowsStayInStepAcrossAnEdit() {
+    assertThat(alertsOfABudget(true)).containsExactly("24 over");
+  }
+
+  @Test
+  void asTheyDoWithNoEdit() {
+    assertThat(alertsOfABudget(false)).containsExactly("24 over");
+  }
+
+  /** Each text alone fails once, and is then quiet for a minute or more. */
+  @Test
+  @KnownBug("N140")
+  void aFailureBeforeAnEditIsNoViolationAgainAfterIt() {
+    String once = "state start { on a fail \"x\" -> quiet } state quiet { after %s -> done }";
+    Rig rig = start(once.formatted("1m"));
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, once.formatted("2m"), Set.of("a"));
+    emit(rig, 3, "a", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::timeNs)
+        .containsExactly(SECOND);
+  }
+
+  private List<String> alertsOfABudget(boolean isEdited) {
+    String budget =
+        """
+        var sum: int = 0
+        state start  { on a set sum = n -> window }
+        state window { on a if sum + n > 100 fail "over" -> done
+                       on a set sum = sum + n
+                       on b -> exempt
+                       after 12s -> done }
+        state exempt { after %s -> done }
+        """;
+    Rig rig = start(budget.formatted("1h"));
+    emit(rig, 1, "a", 10);
+    if (isEdited) {
+      edit(rig, 2, budget.formatted("2h"), Set.of("a", "b"));
+    }
+    emit(rig, 9, "a", 10);
+    emit(rig, 16, "a", 60);
+    emit(rig, 24, "a", 60);
+    rig.advance(30 * SECOND);
+    return rig.verdicts.stream()
+        .filter(verdict -> verdict.isViolation() || verdict.suspect())
+        .map(verdict -> verdict.timeNs() / SECOND + " " + verdict.message())
+        .toList();
   }
 
   @Test

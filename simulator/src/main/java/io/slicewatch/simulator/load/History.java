@@ -3,6 +3,7 @@ package io.slicewatch.simulator.load;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class History {
   private final BitSet mayBeLost = new BitSet();
   private boolean wrongNodeClocks;
   private final BitSet givenUp = new BitSet();
+  private final Set<String> suspended = new HashSet<>();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
@@ -73,6 +75,14 @@ public final class History {
 
   void noteGivenUp(Emission emission) {
     givenUp.set(emission.serial());
+  }
+
+  public boolean wasSuspended(String client) {
+    return suspended.contains(client);
+  }
+
+  public void noteSuspended(String client) {
+    suspended.add(client);
   }
 
   public boolean hadWrongNodeClocks() {

@@ -86,8 +86,8 @@ final class BindingJudge {
    * effective times is a violation or a suspect, to the nanosecond. While no gap can have touched
    * it, nothing else is reported.
    *
-   * @param turned the same failures if posts that have one client and one stamp came the other way
-   *     round
+   * @param turned the same failures if each post that was given up came after its client's later
+   *     ones of the same stamp
    */
   void checkAgainstAccepted(List<Finding> expected, List<Finding> turned) {
     try {

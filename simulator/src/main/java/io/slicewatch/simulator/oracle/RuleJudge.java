@@ -19,10 +19,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Judges what one rule said of its gaps, and has each of its bindings judged. */
@@ -75,8 +77,8 @@ final class RuleJudge {
   Tally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
-    List<TrueEvent> accepted = accepted(Comparator.naturalOrder());
-    List<TrueEvent> tiesTurned = accepted(Comparator.reverseOrder());
+    List<TrueEvent> accepted = accepted(_ -> false);
+    List<TrueEvent> tiesTurned = accepted(event -> tenant.history().wasGivenUp(event.emission()));
     List<TraceEvent> happened = events.stream().map(event -> event.at(event.timeNs())).toList();
     Map<Map<String, String>, List<Finding>> stamped = atTheirStamps(accepted);
     Map<Map<String, String>, List<Finding>> turned =
@@ -109,17 +111,23 @@ final class RuleJudge {
   }
 
   /**
-   * The accepted events in the order of their stamps. Posts of one client that overlap can get the
-   * same stamp, and are then sorted by incarnations that the cluster draws and does not show.
+   * The accepted events in the order of their stamps. A post that its client gave up can overlap
+   * the next, and get the same stamp. They are then sorted by incarnations that the cluster draws
+   * and does not show.
+   *
+   * @param isOvertaken whether an event goes after its client's later posts of the same stamp
    */
-  private List<TrueEvent> accepted(Comparator<String> tiedPosts) {
+  private List<TrueEvent> accepted(Predicate<TrueEvent> isOvertaken) {
+    Comparator<TrueEvent> bySource = Comparator.comparing(event -> event.emission().source());
     return events.stream()
         .filter(TrueEvent::isAccepted)
         .sorted(
             Comparator.comparingLong(TrueEvent::stampNs)
                 .thenComparing(event ->
                     isPost(event) ? event.emission().client() + "#" : event.emission().source())
-                .thenComparing(event -> event.emission().source(), tiedPosts))
+                .thenComparing(isOvertaken::test)
+                .thenComparing((one, other) ->
+                    (isOvertaken.test(one) ? bySource.reversed() : bySource).compare(one, other)))
         .toList();
   }
 
@@ -145,26 +153,27 @@ final class RuleJudge {
             .mapToLong(version -> version.fromNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    long lossNs =
-        trace.events().stream()
-            .filter(event -> !event.isAccepted())
-            .mapToLong(this::earliestPlaceNs)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    long lost = trace.events().stream().filter(event -> !event.isAccepted()).count();
-    long massLossNs = lost > MASS_LOSS ? lossNs : Long.MAX_VALUE;
+    long massLossNs = massLossNs(TrueEvent::earliestNs);
     return new BindingJudge.Gaps(
         Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
         Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
         firstGapNs(gap -> gap.cause() != Cause.SILENCE),
-        massLossNs);
+        massLossNs(this::earliestPlaceNs));
+  }
+
+  private long massLossNs(ToLongFunction<TrueEvent> placeNs) {
+    LongSummaryStatistics lost =
+        trace.events().stream().filter(e -> !e.isAccepted()).mapToLong(placeNs).summaryStatistics();
+    return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
   }
 
   /** A source that was suspended stamps its events early, and their loss is placed there. */
   private long earliestPlaceNs(TrueEvent lost) {
     long readingNs = lost.emission().readingNs();
-    long behindNs = readingNs == 0 ? 0 : lost.timeNs() - scale.toTrueTime(readingNs);
-    return lost.earliestNs() - Math.max(0, behindNs);
+    if (readingNs == 0 || !tenant.history().wasSuspended(lost.emission().client())) {
+      return lost.earliestNs();
+    }
+    return lost.earliestNs() - Math.max(0, lost.timeNs() - scale.toTrueTime(readingNs));
   }
 
   private long firstGapNs(Predicate<History.PossibleGap> chosen) {
