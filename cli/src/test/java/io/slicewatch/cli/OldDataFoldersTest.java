@@ -199,8 +199,8 @@ class OldDataFoldersTest {
   }
 
   /**
-   * Nothing that 0.1.0 stored tells whether h1 had a second hold, which would have timed out. So the
-   * rule has to say that it may have missed a failure.
+   * Nothing that 0.1.0 stored tells whether h1 had a second hold, which would have timed out. So
+   * the rule has to say that it may have missed a failure.
    */
   @Test
   @KnownBug("N24")
@@ -284,7 +284,9 @@ class OldDataFoldersTest {
   }
 
   private static String kindOf(JsonNode verdict) {
-    return verdict.path("suspect").asBoolean(false) ? "suspect" : verdict.path("verdict").asString();
+    return verdict.path("suspect").asBoolean(false)
+        ? "suspect"
+        : verdict.path("verdict").asString();
   }
 
   private static boolean isFirstRelease(String version) {

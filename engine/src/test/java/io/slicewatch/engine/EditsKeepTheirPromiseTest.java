@@ -173,7 +173,9 @@ class EditsKeepTheirPromiseTest {
   }
 
   private static Stream<Edit> edits(RandomCase given, IntFunction<String> text) {
-    return IntStream.range(0, EDITS_TRIED).mapToObj(text).flatMap(each -> run(given, each).stream());
+    return IntStream.range(0, EDITS_TRIED)
+        .mapToObj(text)
+        .flatMap(each -> run(given, each).stream());
   }
 
   private static String busy(RandomCase given, int choice) {
