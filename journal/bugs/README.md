@@ -39,7 +39,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
-| [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
+| [L33](L33-revoked-tokens-and-strangers.md) | partly fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
 | [V1](V1-kafka-producers-taken-for-one.md) | fixed | two Kafka producers in one partition were taken for one source |
 | [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
 | [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
@@ -47,22 +47,22 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
-| [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
-| [V9](V9-kafka-promises-too-much.md) | fixed | Kafka partitions promised too much |
+| [V8](V8-slow-posts.md) | partly fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
+| [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
 | [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | partly fixed | cluster time lost a suspension |
-| [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
+| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
 | [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
-| [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
+| [V17](V17-needless-withdrawals.md) | partly fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | partly fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
 | [V20](V20-needless-clock-gaps.md) | fixed | needless gaps that never ended |
-| [V21](V21-delayed-gap-blinds-every-key.md) | fixed | a node's restart under posts without times blinded rules for every key |
+| [V21](V21-delayed-gap-blinds-every-key.md) | partly fixed | a node's restart under posts without times blinded rules for every key |
 | [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
-| [V23](V23-violation-or-suspect-by-chance.md) | fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
+| [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
 | [V24](V24-types-names-a-removed-event.md) | fixed | a source that named a removed type got 400 for every post |
 | [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
@@ -76,12 +76,12 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V34](V34-live-hosts.md) | fixed | `sources retire --live-hosts` retired sources of live hosts |
 | [V35](V35-sources-not-awaited.md) | fixed | nobody waited for a source that backpressure turned away, or for a new type of a source of all types |
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
-| [V37](V37-handing-keys-to-a-new-text.md) | fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
+| [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
 | [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
 | [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
-| [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
+| [V42](V42-upgrade-from-the-first-release.md) | partly fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
 | [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
@@ -130,7 +130,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N21](N21-old-vouch.md) | fixed | a true vouch later covered a restored or empty disk |
 | [N22](N22-two-nodes-one-id.md) | fixed | two processes ran as one node |
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
-| [N24](N24-upgrade-changes-a-meaning.md) | fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
+| [N24](N24-upgrade-changes-a-meaning.md) | partly fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
 | [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
@@ -146,7 +146,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N40](N40-failed-link-on-two-machines.md) | fixed | on two machines, one failed link still stopped every alert |
 | [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
 | [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
-| [N43](N43-restored-shard.md) | fixed | after `vouch --restored`, a shard with both twins on those two nodes never ran |
+| [N43](N43-restored-shard.md) | partly fixed | after `vouch --restored`, a shard with both twins on those two nodes never ran |
 | [N44](N44-large-posts.md) | fixed | a few valid posts of 4 MB killed nodes of 512m |
 | [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
 | [N50](N50-two-copies-at-exit.md) | fixed | each further copy of the emitter in a JVM added 5 s to its exit |
@@ -174,6 +174,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N101](N101-paused-node-dismisses-later-gaps.md) | fixed | a node that was paused inside `gaps dismiss --all` dismissed later gaps |
 | [N102](N102-handover-loses-a-state.md) | fixed | after an edit, keys that broke both texts got no verdict, with no sliding window |
 | [N104](N104-few-keys-blind-every-key.md) | fixed | one restart put every key in doubt with fewer than 16,384 keys |
+| [N105](N105-leaders-drift-proved-too-slowly.md) | fixed | a leader's drifting clock still shortened timers |
 | [N110](N110-withdrawn-alerts-after-failover.md) | fixed | after a failover, a withdrawal did not resolve its alert in Alertmanager |
 | [N111](N111-agent-stuck-on-413.md) | fixed | the agent sent a batch that got 413 again for ever |
 | [N112](N112-newcomer-late-in-its-own-lane.md) | fixed | when a node paused, new Python sources were late though their agent ran |
@@ -187,7 +188,26 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N122](N122-two-controllers-runbook.md) | fixed | the runbook "Two controllers" left two controllers |
 | [N123](N123-returning-voter-undoes-a-restore.md) | fixed | a voter that returned after `vouch --restored` undid what the cluster had accepted since |
 | [N130](N130-proofs-through-readers.md) | open | a tag proves nothing through an event that only reads |
+| [N131](N131-interrupted-rule-meets-its-own-times.md) | fixed | an interrupted rule judged a failure by times that were stored later |
+| [N132](N132-time-stored-under-a-timer.md) | fixed | a deadline had the bound of its timer, and not of the time that it counts from |
 | [N135](N135-a-bound-elsewhere-withdraws.md) | fixed | a large bound anywhere in a shard withdrew true violations |
 | [N136](N136-a-readers-clock-blinds-a-rule.md) | fixed | one suspension of a source whose events only read blinded a rule for good |
+| [N137](N137-bounds-at-a-gaps-edge.md) | partly fixed | error bounds let gaps spare steps that they could not have touched |
+| [N140](N140-failure-again-after-an-edit.md) | open | after an edit, a failure that was reported is a violation once more |
 | [N145](N145-newcomer-forgotten-in-an-outage.md) | fixed | the agent stopped waiting for a new emitter during an outage |
+| [N146](N146-events-counted-in-bytes.md) | fixed | `sources` counted a Python or Node source's bytes as its events |
+| [N147](N147-stop-taken-for-a-rate.md) | fixed | a new leader took its own suspension for a slow clock |
 | [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
+| [N160](N160-upgraded-agent-parts-a-family.md) | fixed | upgrading the agent made a running server's forked children late |
+| [N161](N161-upgraded-agent-doubles-events.md) | fixed | upgrading the agent applied events twice |
+| [N162](N162-courier-makes-its-own-429s.md) | fixed | after a short outage, a webhook that takes one call a second did not recover |
+| [N163](N163-gone-sources-fill-the-budget.md) | fixed | sources of instances that had ended made a healthy cluster refuse events |
+| [N164](N164-long-source-names.md) | fixed | long source names exhausted the heap |
+| [N165](N165-slow-join-turns-posts-away.md) | open | a node that needs over 3 s to join turns posts away, and their retries are blamed |
+| [N170](N170-short-keys-corrupt-memory.md) | fixed | keys of under 6 bytes corrupted native memory, and killed both twins' nodes |
+| [N171](N171-edit-shifts-a-keys-rounds.md) | open | after an edit a key's rounds are out of step, and what breaks both texts gets no verdict |
+| [N172](N172-timeout-twice-after-an-edit.md) | fixed | after an edit, one timeout was two violations |
+| [N173](N173-late-opening-event-names-no-binding.md) | fixed | a late event that began an instance gave its binding no verdict |
+| [N174](N174-upgrade-repeats-violations-as-suspects.md) | open | the upgrade from 0.1.0 reports the last violations again as suspects |
+| [N175](N175-late-event-of-a-child-names-nobody.md) | fixed | in a rule with two keys, a late event that broke it in an ended child gave no verdict with any key |
+| [N176](N176-timeout-with-a-bound-is-not-withdrawn.md) | fixed | a false timeout was never withdrawn if its trigger's bound was over 50 ms |

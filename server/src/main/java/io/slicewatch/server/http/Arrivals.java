@@ -45,6 +45,7 @@ public final class Arrivals {
   /** The request that is coming in on one connection. */
   final class Incoming {
     private final Channel channel;
+    private boolean isNew = true;
     private boolean hasBegun;
     private long beganNs;
 
@@ -66,7 +67,8 @@ public final class Arrivals {
     void read() {
       readNs = System.nanoTime();
       boolean mayHaveWaited = isSuspended || readNs - resumedNs < TICK_NS;
-      chunkNs = mayHaveWaited ? floorNs : later(floorNs, earliestNs(channel, readNs));
+      chunkNs = mayHaveWaited ? floorNs : later(floorNs, earliestNs(channel, readNs, isNew));
+      isNew = false;
     }
 
     /** Nothing more is read for now, so the next bytes may come at any time until it resumes. */
@@ -212,12 +214,15 @@ public final class Arrivals {
     return arrival;
   }
 
-  /** The last moment at which the bytes that were just read had not reached the node. */
-  private long earliestNs(Channel channel, long nowNs) {
+  /**
+   * The last moment at which the bytes that were just read had not reached the node. Those of a new
+   * connection may have waited to be accepted, however promptly this loop ticked.
+   */
+  private long earliestNs(Channel channel, long nowNs, boolean isNew) {
     noticeStall(nowNs);
     return nowNs - backlogEndNs < 0
         ? stallStartNs
-        : nowNs - Math.min(waitedNs(channel, nowNs), nowNs - tickBeforeNs);
+        : nowNs - Math.min(waitedNs(channel, nowNs), isNew ? Long.MAX_VALUE : nowNs - tickBeforeNs);
   }
 
   /** A handshake that was read just after a stall may have waited through it. */

@@ -9,6 +9,8 @@ import io.netty.handler.ssl.SslProvider;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpBudget;
+import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.security.ClusterKey;
@@ -67,6 +69,25 @@ class ArrivalsTest {
       try (var _ = new TestNode(folder, 1, 0, port, null, List.of(events))) {
         assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
       }
+    }
+  }
+
+  @Test
+  void orWaitedToBeAcceptedWhileTheLoopTicked() throws Exception {
+    try (Port port = TestNode.open(0);
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number());
+        TestNode other = start(null)) {
+      Arrivals ticking = new Arrivals(port.greetings(), (_, _) -> {});
+      Route events = new Route("POST", "/v1/events", null, 100, this::take);
+      HttpService http =
+          new HttpService(List.of(events), null, _ -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
+      ticking.start(port.loop(), port.openedNs());
+      send(client, POST);
+      long beganNs = pauseFromTheMiddle();
+
+      port.serve(new Port.Services(other.runtime.peers(), other.runtime.listeners(), http::install, null));
+
+      assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
     }
   }
 
