@@ -211,7 +211,7 @@ class OldDataFoldersTest {
       eventually(() -> verdicts(client, "{\"hold\":\"new\"}"), found -> !found.isEmpty());
 
       assertThat(verdicts(client, "\"rule\":\"settled\""))
-          .anyMatch(v -> kindOf(v).equals("inconclusive") && v.path("binding").isEmpty());
+          .anyMatch(v -> v.path("binding").isEmpty() && v.path("reason").toString().contains("0.1.0"));
     }
   }
 
