@@ -211,7 +211,8 @@ class OldDataFoldersTest {
       eventually(() -> verdicts(client, "{\"hold\":\"new\"}"), found -> !found.isEmpty());
 
       assertThat(verdicts(client, "\"rule\":\"settled\""))
-          .anyMatch(v -> v.path("binding").isEmpty() && v.path("reason").toString().contains("0.1.0"));
+          .anyMatch(
+              v -> v.path("binding").isEmpty() && v.path("reason").toString().contains("0.1.0"));
     }
   }
 
