@@ -80,12 +80,14 @@ class ArrivalsTest {
       Arrivals ticking = new Arrivals(port.greetings(), (_, _) -> {});
       Route events = new Route("POST", "/v1/events", null, 100, this::take);
       HttpService http =
-          new HttpService(List.of(events), null, _ -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
+          new HttpService(
+              List.of(events), null, _ -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
       ticking.start(port.loop(), port.openedNs());
       send(client, POST);
       long beganNs = pauseFromTheMiddle();
 
-      port.serve(new Port.Services(other.runtime.peers(), other.runtime.listeners(), http::install, null));
+      port.serve(
+          new Port.Services(other.runtime.peers(), other.runtime.listeners(), http::install, null));
 
       assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
     }
