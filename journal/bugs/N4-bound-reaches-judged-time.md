@@ -1,6 +1,6 @@
 # N4: a newcomer's event whose bound reached judged time withdrew nothing
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, testing real processes.
 
@@ -19,3 +19,5 @@ by whether the rule has had events would make verdicts depend on how shards are 
 **Tests.** `OwnTimesTest`, `UnawaitedPostsTest`.
 
 **Cost.** Such an event's bindings are in doubt, as a late one's are, so a true violation of theirs may be a suspect. That is needed: the events that it races with may already be forgotten.
+
+**Left.** The own failure of such an event, if it only reads: [N156](N156-partly-late-reader-fails.md), which has the test.

@@ -18,4 +18,7 @@ State: partly fixed
 
 **Test.** `TruthfulAnswersTest` for the exit status. Nothing tests prose.
 
-**Left.** The runbooks have not been followed to the letter since the fixes.
+A model then followed the runbooks to the letter on real processes, once each: install under TLS, tokens and keys, replacing and draining nodes, both upgrades, restores, `vouch` and "Two controllers". It found eleven untrue sentences.
+Nine came from [N120](N120-old-machine-at-the-same-address.md), N121, N122, N123 and N155. The other two were mended: the first table's advice on upgrades, and the unit file's comment on `--join`.
+
+**Left.** Not followed: systemd itself, `demo` from the archive, `drain --cancel`, and upgrades of Kafka, Node and Alertmanager. Backing up a whole cluster has no runbook. While nodes of two releases run, `status` advises an override of those of the other.
