@@ -266,7 +266,44 @@ class UpAndNodeTest {
 
     assertThat(returned.waitFor(Duration.ofSeconds(90))).isTrue();
     assertThat(returned.exitValue()).isEqualTo(3);
+
+    // As if it had died before it stored its first map.
+    Files.move(folder.resolve("old/state"), folder.resolve("aside"));
+    Process mapless = startNode("old", port + 2, "--bind=127.0.0.2");
+
+    assertThat(mapless.waitFor(Duration.ofSeconds(90))).isTrue();
+    assertThat(mapless.exitValue()).isEqualTo(3);
     assertThat(successor.isAlive()).isTrue();
+    awaitMembers(client, first, 3);
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReplacedMachineThatBootsFirstAfterAnOutageDoesNotKeepItsSuccessorOut() throws Exception {
+    int port = LocalCluster.freePorts(3);
+    String first = "127.0.0.1:" + port;
+    String join = "--join=" + first;
+    ClusterClient client = new ClusterClient(List.of(first), null);
+    Process founder = startNode("first", port, "--init");
+    Process second = startNode("second", port + 1, join);
+    awaitMembers(client, first, 2);
+    Process old = startNode("old", port + 2, join);
+    awaitMembers(client, first, 3);
+    old.destroyForcibly().onExit().join();
+    Process fresh = startNode("successor", port + 2, join);
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == fresh.pid());
+    awaitMembers(client, first, 3);
+    List.of(founder, second, fresh).forEach(node -> node.destroyForcibly().onExit().join());
+
+    Process returned = startNode("old", port + 2, "--bind=127.0.0.2");
+    startNode("first", port, "--bind=127.0.0.1");
+    startNode("second", port + 1, "--bind=127.0.0.1");
+    Thread.sleep(Duration.ofSeconds(6));
+    Process successor = startNode("successor", port + 2, "--bind=127.0.0.1");
+
+    eventually(() -> successor.isAlive() && returned.isAlive(), both -> !both);
+    assertThat(successor.isAlive()).isTrue();
+    assertThat(returned.exitValue()).isEqualTo(3);
     awaitMembers(client, first, 3);
   }
 

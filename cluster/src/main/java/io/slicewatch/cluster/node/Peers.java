@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -90,6 +92,7 @@ final class Peers {
     if (before != null && before.members().equals(map.members())) {
       return;
     }
+    context.presumeFolders(map.members().stream().collect(toMap(Member::id, Member::folderId)));
     Member self = map.member(context.self().node());
     if (before == null && self != null && !self.endpoint().equals(endpoints.get(self.id()))) {
       map.members().stream()

@@ -58,6 +58,9 @@ public interface Context {
    */
   void setPeers(Map<Integer, String> endpoints);
 
+  /** Tells the transport each member's folder, by ID, from a map that may be out of date. */
+  void presumeFolders(Map<Integer, Long> folders);
+
   /**
    * Tells the transport which branch of the map's lineage this node is on. Between nodes of two
    * branches only agents and controllers are heard, since logs and shards there are not the same.

@@ -89,6 +89,7 @@ public final class Peers implements AutoCloseable {
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
   private final Map<Integer, String> told = new ConcurrentHashMap<>();
   private final Map<Integer, Long> folders = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> presumedFolders = new ConcurrentHashMap<>();
   private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
@@ -195,30 +196,48 @@ public final class Peers implements AutoCloseable {
     members.forEach(member -> folders.put(member.id(), member.folderId()));
   }
 
+  /** Learns which folders to prefer until the controller has spoken, as after an outage. */
+  public void presumeFolders(Map<Integer, Long> byNode) {
+    presumedFolders.putAll(byNode);
+  }
+
   /**
    * Decides about a hello with the ID of another process that is being heard, as when a machine
    * returns after another has taken its place.
    *
    * <p>Two branches of the map may each have given out an ID. So this node prefers the process on
-   * its own branch, and tells no other to stop.
+   * its own branch, and tells no other to stop. Nor does it stop another folder's process on the
+   * word of a stored map, which may be from before the replacement.
    */
   Claim judge(PeerHello hello) {
     if (hello.clusterId() != clusterId) {
       return Claim.UNOPPOSED;
     }
-    boolean isOpposed =
-        hello.from() == self.id()
-            ? hello.isOtherThan(self.folderId(), self.endpoint())
-            : othersWithIdOf(hello)
-                .filter(Incoming::isLive)
-                .map(link -> link.hello)
-                .filter(other -> other.branch() == branch)
-                .anyMatch(other -> hasListedFolder(other) || !hasListedFolder(hello));
-    return !isOpposed ? Claim.UNOPPOSED : hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
+    Claim refusal = hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
+    if (hello.from() == self.id()) {
+      return hello.isOtherThan(self.folderId(), self.endpoint()) ? refusal : Claim.UNOPPOSED;
+    }
+    Long listed = folders.get(hello.from());
+    return othersWithIdOf(hello)
+        .filter(Incoming::isLive)
+        .map(link -> link.hello)
+        .filter(other -> other.branch() == branch)
+        .filter(other -> hasListedFolder(other) || !hasListedFolder(hello))
+        .findFirst()
+        .map(other -> {
+          if (listed == null) {
+            return other.folder() == hello.folder() ? refusal : Claim.FOREIGN;
+          }
+          // The address leads to the listed folder, whichever branch its predecessor is on.
+          boolean isReplaced = listed == other.folder() && other.endpoint().equals(hello.endpoint());
+          return isReplaced ? Claim.SECOND : refusal;
+        })
+        .orElse(Claim.UNOPPOSED);
   }
 
   private boolean hasListedFolder(PeerHello hello) {
-    return Objects.equals(folders.get(hello.from()), hello.folder());
+    Long listed = folders.get(hello.from());
+    return Objects.equals(listed == null ? presumedFolders.get(hello.from()) : listed, hello.folder());
   }
 
   private Stream<Incoming> othersWithIdOf(PeerHello hello) {

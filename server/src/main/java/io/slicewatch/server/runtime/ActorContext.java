@@ -204,6 +204,11 @@ final class ActorContext implements Context {
   }
 
   @Override
+  public void presumeFolders(Map<Integer, Long> folders) {
+    runtime.peers().presumeFolders(folders);
+  }
+
+  @Override
   public void setBranch(long branch) {
     runtime.peers().setBranch(branch);
   }

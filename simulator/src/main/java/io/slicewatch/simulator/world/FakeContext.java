@@ -197,6 +197,11 @@ final class FakeContext implements Context {
   }
 
   @Override
+  public void presumeFolders(Map<Integer, Long> folders) {
+    // No two hosts have one ID.
+  }
+
+  @Override
   public void setBranch(long branch) {
     host.branch = branch;
   }
