@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
@@ -14,6 +15,7 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +44,8 @@ class RestoredNodeTest extends ClusterScenario {
 
   private final Operator operator = new Operator(cluster);
   private final Application source;
-  private final Host restored;
-  private final Host lost;
+  private Host restored;
+  private Host lost;
 
   RestoredNodeTest() {
     super(new Shape(3, 3, 2, 6, 1L << 30, Duration.ofSeconds(30)), RULES);
@@ -134,11 +136,74 @@ class RestoredNodeTest extends ClusterScenario {
     assertTwinsRunAndAgree();
   }
 
+  @Test
+  @KnownBug("N182")
+  void violationsThatWereJudgedWithEveryEventAreNotWithdrawn() {
+    chooseALaneAwayFromTheVerdictLog();
+    FakeDisk.Image old = restored.disk().image();
+    emit("hold", "true");
+    run(15_000);
+    assertThat(violations()).hasSize(CASES);
+    restore(old);
+    vouch();
+
+    assertThat(subscriber.verdicts()).noneMatch(v -> v.withdraws() != null);
+  }
+
+  @Test
+  @KnownBug("N183")
+  void theMissingNodesReturnPutsNoLaterStepInDoubt() {
+    holdSoonAfterAVouch();
+    cluster.boot(lost);
+    run(40_000);
+
+    assertHoldsAreViolations();
+  }
+
+  @Test
+  void laterStepsAreConclusiveWhileTheMissingNodeStaysAway() {
+    holdSoonAfterAVouch();
+    run(40_000);
+
+    assertHoldsAreViolations();
+  }
+
+  private void holdSoonAfterAVouch() {
+    chooseALaneAwayFromTheVerdictLog();
+    FakeDisk.Image old = restored.disk().image();
+    run(5_000);
+    restore(old);
+    operator.await(new Request.Vouch(restored.id(), true));
+    run(8_000);
+    emit("hold", "new");
+  }
+
+  private void assertHoldsAreViolations() {
+    assertThat(subscriber.verdicts()).noneMatch(v -> v.suspect() && v.rule().name().equals("settled"));
+    assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("settled new"));
+  }
+
+  private void chooseALaneAwayFromTheVerdictLog() {
+    List<Integer> avoided = cluster.map().log(LogChain.VERDICTS).open().holders();
+    List<Integer> holders =
+        cluster.map().logs().stream()
+            .map(log -> log.open().holders())
+            .filter(pair -> !pair.containsAll(avoided))
+            .findFirst()
+            .orElseThrow();
+    restored = world.host(holders.getFirst());
+    lost = world.host(holders.getLast());
+  }
+
   private void loseAndRestore(Runnable last) {
     FakeDisk.Image old = restored.disk().image();
     emit("open", "between");
     run(300_000);
     last.run();
+    restore(old);
+  }
+
+  private void restore(FakeDisk.Image old) {
     lost.losePower();
     restored.losePower();
     restored.disk().restore(old);

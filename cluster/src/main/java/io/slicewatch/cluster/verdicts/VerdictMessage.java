@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Requests to the verdict log's primary, and its replies. A request that gets no reply within two
  * seconds is sent again to the primary that the newest map names.
  *
- * <p>A cursor is an offset in the log, and means the same on every node for ever. To list every
+ * <p>A cursor is a {@linkplain Cursors place} in the log, and means the same on every node for ever. To list every
  * verdict, ask {@link FindEnd}, and {@link Read} from 0 until {@link Page#next} reaches that end.
  */
 public interface VerdictMessage extends Message {
@@ -57,7 +57,7 @@ public interface VerdictMessage extends Message {
    * @param next the cursor to go on from
    * @param end the end of the log as this primary knows it. Only {@link End} is never stale
    * @param batches each to be read with {@link VerdictBatch}
-   * @param offsets of each batch
+   * @param offsets the cursor of each batch
    * @param ahead for the next {@link Read#ahead}
    * @param expiredEnd the cursor after the last verdict that has left the log, or 0
    */

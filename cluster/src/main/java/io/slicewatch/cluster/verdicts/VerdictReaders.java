@@ -33,14 +33,16 @@ final class VerdictReaders {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long MAX_WAIT_NS = SECONDS.toNanos(60);
 
-  private record Reader(Address caller, long cursor, int maxBytes, @Nullable Long ahead) {
-    boolean lacks(long offset, byte[] batch) {
-      return ahead == null || offset >= ahead || batch.length > SMALL_BYTES;
+  /** Its places are offsets, and not {@link Cursors}. */
+  private record Reader(Address caller, long offset, int maxBytes, @Nullable Long ahead) {
+    boolean lacks(long batchOffset, byte[] batch) {
+      return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
     }
   }
 
   private final Context context;
   private final Log log;
+  private final Cursors cursors;
   private final Map<Reader, Context.Timer> waiting = new LinkedHashMap<>();
   private final RecentBatches recent;
   private final RecentBatches small;
@@ -51,26 +53,35 @@ final class VerdictReaders {
 
   private long readingBytes;
 
-  VerdictReaders(Context context, Log log, long memoryBytes, LongSupplier expiredEnd) {
+  VerdictReaders(Context context, Log log, Cursors cursors, long memoryBytes, LongSupplier expiredEnd) {
     long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
     this.recent = new RecentBatches(log.committedEnd(), recentBytes);
     this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);
     this.maxReadingBytes = memoryBytes / 128;
     this.context = context;
     this.log = log;
+    this.cursors = cursors;
     this.expiredEnd = expiredEnd;
   }
 
   void read(Address caller, Read read, long firstKept) {
-    long cursor = Math.max(read.cursor(), firstKept);
+    if (log.mayHaveLostEntries()) {
+      // The leap is yet to be committed. The sender asks again.
+      return;
+    }
+    long cursor = Math.max(read.cursor(), cursors.cursorOf(firstKept));
+    long offset = cursors.offsetOf(cursor);
+    Long ahead = read.ahead() == null ? null : cursors.offsetOf(read.ahead());
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
-    Reader reader = new Reader(caller, cursor, maxBytes, read.ahead());
-    if (cursor >= log.committedEnd()) {
+    Reader reader = new Reader(caller, offset, maxBytes, ahead);
+    if (cursor < cursors.cursorOf(offset)) {
+      send(caller, cursor, Map.of(), offset, Math.max(offset, ahead == null ? 0 : ahead));
+    } else if (offset >= log.committedEnd()) {
       await(reader, read.waitNs());
     } else if (maxBytes == 0) {
-      answer(reader, Map.of(), cursor);
-    } else if (recent.reachBackTo(cursor)) {
-      NavigableMap<Long, byte[]> page = recent.page(cursor, maxBytes);
+      answer(reader, Map.of(), offset);
+    } else if (recent.reachBackTo(offset)) {
+      NavigableMap<Long, byte[]> page = recent.page(offset, maxBytes);
       answer(reader, page, recent.nextAfter(page, log.committedEnd()));
     } else {
       readStored(reader);
@@ -87,10 +98,10 @@ final class VerdictReaders {
       small.add(offset, batch);
     }
     for (Reader reader : List.copyOf(waiting.keySet())) {
-      if (reader.cursor() <= offset) {
+      if (reader.offset() <= offset) {
         Objects.requireNonNull(waiting.remove(reader)).cancel();
         if (reader.maxBytes() == 0) {
-          answer(reader, Map.of(), reader.cursor());
+          answer(reader, Map.of(), reader.offset());
         } else {
           answer(reader, Map.of(offset, batch), offset + 1);
         }
@@ -118,7 +129,7 @@ final class VerdictReaders {
   /** Out of touch, the log may be going on elsewhere. Silence sends the reader to look there. */
   private void sayNothingIsNew(Reader reader) {
     if (log.isInTouch()) {
-      answer(reader, Map.of(), reader.cursor());
+      answer(reader, Map.of(), reader.offset());
     }
   }
 
@@ -126,18 +137,18 @@ final class VerdictReaders {
     if (readingBytes <= maxReadingBytes) {
       readingBytes += reader.maxBytes();
       log.read(
-          reader.cursor(),
+          reader.offset(),
           reader.maxBytes(),
           entries -> {
             readingBytes -= reader.maxBytes();
             Map<Long, byte[]> page = new TreeMap<>();
             for (int i = 0; i < entries.size(); i++) {
               if (VerdictBatch.isBatch(entries.get(i))) {
-                page.put(reader.cursor() + i, entries.get(i));
+                page.put(reader.offset() + i, entries.get(i));
               }
             }
             if (!entries.isEmpty()) {
-              answer(reader, page, reader.cursor() + entries.size());
+              answer(reader, page, reader.offset() + entries.size());
             }
           });
     }
@@ -153,15 +164,19 @@ final class VerdictReaders {
       batches.putAll(early);
       ahead = early.isEmpty() ? ahead : early.lastKey() + 1;
     }
+    send(reader.caller(), cursors.cursorOf(reader.offset()), batches, next, ahead);
+  }
+
+  private void send(Address caller, long fromCursor, Map<Long, byte[]> batches, long next, long ahead) {
     context.send(
-        reader.caller(),
+        caller,
         new Page(
-            reader.cursor(),
-            next,
-            log.committedEnd(),
+            fromCursor,
+            cursors.cursorOf(next),
+            cursors.cursorOf(log.committedEnd()),
             List.copyOf(batches.values()),
-            List.copyOf(batches.keySet()),
-            ahead,
-            expiredEnd.getAsLong()));
+            batches.keySet().stream().map(cursors::cursorOf).toList(),
+            cursors.cursorOf(ahead),
+            cursors.cursorOf(expiredEnd.getAsLong())));
   }
 }

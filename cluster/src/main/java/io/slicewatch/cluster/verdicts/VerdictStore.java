@@ -78,6 +78,7 @@ public final class VerdictStore implements LogOwner {
   private final Runs runs = new Runs();
   private final StoredValues values = new StoredValues();
   private final Downtime downtime = new Downtime(values, runs);
+  private final Cursors cursors = new Cursors(values);
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private Retention retention;
   private long trimOffset;
@@ -141,9 +142,12 @@ public final class VerdictStore implements LogOwner {
         new Term(
             log,
             new VerdictAppender(context, log, runs, memoryBytes, trimming::mustWaitForRoom),
-            new VerdictReaders(context, log, memoryBytes, runs::expiredEnd),
+            new VerdictReaders(context, log, cursors, memoryBytes, runs::expiredEnd),
             trimming,
             context.every(TICK_NS, this::tick));
+    if (log.mayHaveLostEntries()) {
+      log.append(cursors.leapAt(log.committedEnd()));
+    }
   }
 
   @Override
@@ -151,7 +155,7 @@ public final class VerdictStore implements LogOwner {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
       case Read read -> term().readers().read(from, read, trimOffset);
-      case FindEnd _ -> replyAfter(BARRIER, from, () -> new End(trimOffset, appliedEnd));
+      case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
       case Get get -> replyAfter(BARRIER, from, () -> values.get(get.key()));
       case Put put ->
@@ -184,6 +188,10 @@ public final class VerdictStore implements LogOwner {
     return Objects.requireNonNull(term);
   }
 
+  private End bounds() {
+    return new End(cursors.cursorOf(trimOffset), cursors.cursorOf(appliedEnd));
+  }
+
   private Span span(FindSince find) {
     long first =
         runs.all().stream()
@@ -191,7 +199,7 @@ public final class VerdictStore implements LogOwner {
             .mapToLong(Run::firstOffset)
             .findFirst()
             .orElse(appliedEnd);
-    return new Span(find.number(), first, appliedEnd);
+    return new Span(find.number(), cursors.cursorOf(first), cursors.cursorOf(appliedEnd));
   }
 
   private Summary summary() {
