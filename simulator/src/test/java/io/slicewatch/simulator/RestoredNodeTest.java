@@ -179,7 +179,8 @@ class RestoredNodeTest extends ClusterScenario {
   }
 
   private void assertHoldsAreViolations() {
-    assertThat(subscriber.verdicts()).noneMatch(v -> v.suspect() && v.rule().name().equals("settled"));
+    assertThat(subscriber.verdicts())
+        .noneMatch(v -> v.suspect() && v.rule().name().equals("settled"));
     assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("settled new"));
   }
 

@@ -61,7 +61,8 @@ class RestoredVerdictLogTest extends ClusterScenario {
   @Test
   @KnownBug("N184")
   void checkingGoesOnFromASnapshotOfBeforeTheLastFailover() {
-    List<FakeDisk.Image> old = IntStream.range(0, 3).mapToObj(i -> world.host(i).disk().image()).toList();
+    List<FakeDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(i -> world.host(i).disk().image()).toList();
     for (int node = 0; node < 3; node++) {
       world.host(node).losePower();
       cluster.boot(world.host(node));
@@ -115,6 +116,9 @@ class RestoredVerdictLogTest extends ClusterScenario {
   }
 
   private static List<String> cases(List<Verdict> verdicts) {
-    return verdicts.stream().filter(Verdict::isViolation).map(v -> String.valueOf(v.binding().get("case"))).toList();
+    return verdicts.stream()
+        .filter(Verdict::isViolation)
+        .map(v -> String.valueOf(v.binding().get("case")))
+        .toList();
   }
 }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Requests to the verdict log's primary, and its replies. A request that gets no reply within two
  * seconds is sent again to the primary that the newest map names.
  *
- * <p>A cursor is a {@linkplain Cursors place} in the log, and means the same on every node for ever. To list every
- * verdict, ask {@link FindEnd}, and {@link Read} from 0 until {@link Page#next} reaches that end.
+ * <p>A cursor is a {@linkplain Cursors place} in the log, and means the same on every node for
+ * ever. To list every verdict, ask {@link FindEnd}, and {@link Read} from 0 until {@link Page#next}
+ * reaches that end.
  */
 public interface VerdictMessage extends Message {
   /** Answered with {@link End}, and only by a primary that proves that it still leads. */

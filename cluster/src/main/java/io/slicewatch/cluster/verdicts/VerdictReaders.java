@@ -53,7 +53,8 @@ final class VerdictReaders {
 
   private long readingBytes;
 
-  VerdictReaders(Context context, Log log, Cursors cursors, long memoryBytes, LongSupplier expiredEnd) {
+  VerdictReaders(
+      Context context, Log log, Cursors cursors, long memoryBytes, LongSupplier expiredEnd) {
     long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
     this.recent = new RecentBatches(log.committedEnd(), recentBytes);
     this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);
@@ -167,7 +168,8 @@ final class VerdictReaders {
     send(reader.caller(), cursors.cursorOf(reader.offset()), batches, next, ahead);
   }
 
-  private void send(Address caller, long fromCursor, Map<Long, byte[]> batches, long next, long ahead) {
+  private void send(
+      Address caller, long fromCursor, Map<Long, byte[]> batches, long next, long ahead) {
     context.send(
         caller,
         new Page(

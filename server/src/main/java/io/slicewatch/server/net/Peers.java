@@ -229,7 +229,8 @@ public final class Peers implements AutoCloseable {
             return other.folder() == hello.folder() ? refusal : Claim.FOREIGN;
           }
           // The address leads to the listed folder, whichever branch its predecessor is on.
-          boolean isReplaced = listed == other.folder() && other.endpoint().equals(hello.endpoint());
+          boolean isReplaced =
+              listed == other.folder() && other.endpoint().equals(hello.endpoint());
           return isReplaced ? Claim.SECOND : refusal;
         })
         .orElse(Claim.UNOPPOSED);
@@ -237,7 +238,8 @@ public final class Peers implements AutoCloseable {
 
   private boolean hasListedFolder(PeerHello hello) {
     Long listed = folders.get(hello.from());
-    return Objects.equals(listed == null ? presumedFolders.get(hello.from()) : listed, hello.folder());
+    return Objects.equals(
+        listed == null ? presumedFolders.get(hello.from()) : listed, hello.folder());
   }
 
   private Stream<Incoming> othersWithIdOf(PeerHello hello) {
