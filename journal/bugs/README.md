@@ -111,7 +111,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N1](N1-leaders-clock-jumps-ahead.md) | partly fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
-| [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
+| [N4](N4-bound-reaches-judged-time.md) | partly fixed | a newcomer's event whose bound reached judged time withdrew nothing |
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N7](N7-new-rule-walks-from-1970.md) | fixed | a new rule's first alerts were late, since it walked from 1970 |
@@ -198,6 +198,8 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N146](N146-events-counted-in-bytes.md) | fixed | `sources` counted a Python or Node source's bytes as its events |
 | [N147](N147-stop-taken-for-a-rate.md) | fixed | a new leader took its own suspension for a slow clock |
 | [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
+| [N156](N156-partly-late-reader-fails.md) | open | a newcomer's event that only reads fails, though its bound reaches back before the step that it fails on |
+| [N157](N157-clock-gaps-that-no-fault-explains.md) | open | `clock` gaps that the simulator's oracle cannot explain |
 | [N160](N160-upgraded-agent-parts-a-family.md) | fixed | upgrading the agent made a running server's forked children late |
 | [N161](N161-upgraded-agent-doubles-events.md) | fixed | upgrading the agent applied events twice |
 | [N162](N162-courier-makes-its-own-429s.md) | fixed | after a short outage, a webhook that takes one call a second did not recover |
@@ -211,3 +213,8 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N174](N174-upgrade-repeats-violations-as-suspects.md) | open | the upgrade from 0.1.0 reports the last violations again as suspects |
 | [N175](N175-late-event-of-a-child-names-nobody.md) | fixed | in a rule with two keys, a late event that broke it in an ended child gave no verdict with any key |
 | [N176](N176-timeout-with-a-bound-is-not-withdrawn.md) | fixed | a false timeout was never withdrawn if its trigger's bound was over 50 ms |
+| [N180](N180-restored-verdict-log-reuses-cursors.md) | fixed | after `vouch --restored`, readers of the verdict log silently skipped later violations |
+| [N181](N181-old-machine-keeps-successor-out.md) | fixed | after an outage, a replaced machine that booted first kept its successor out |
+| [N182](N182-restored-vouch-withdraws-true-violations.md) | open | `vouch --restored` withdraws true violations from since the snapshot |
+| [N183](N183-returning-node-spreads-doubt.md) | open | a node that returns soon after `vouch --restored` turns later violations into suspects |
+| [N184](N184-snapshot-from-before-a-failover.md) | open | `vouch --restored` reports success, but mends nothing if the snapshot is from before a log's last failover |
