@@ -78,6 +78,7 @@ public final class KafkaRelay {
     final CompletableFuture<Partition> opening;
     @Nullable Partition partition;
     @Nullable Look look;
+    @Nullable CompletableFuture<Brokers.Policy> policy;
 
     Assigned(Relay relay, CompletableFuture<Partition> opening) {
       this.relay = relay;
@@ -243,6 +244,18 @@ public final class KafkaRelay {
     }
   }
 
+  /** An operator may lower the number of replicas that it needs, so that producers can go on. */
+  private void rereadPolicy(TopicPartition id, Assigned entry, Partition partition) {
+    CompletableFuture<Brokers.Policy> asked = entry.policy;
+    if (asked == null) {
+      entry.policy =
+          CompletableFuture.supplyAsync(() -> brokers.policy(id.topic()), Thread::startVirtualThread);
+    } else if (asked.isDone()) {
+      entry.policy = null;
+      partition.follow(asked.join());
+    }
+  }
+
   private void advance(TopicPartition id, Assigned entry) {
     if (entry.partition == null) {
       if (!entry.opening.isDone()) {
@@ -266,6 +279,9 @@ public final class KafkaRelay {
           return;
         }
         Brokers.Copies copies = look.topic.join().copiesOf(id);
+        if (!partition.takesWrites(copies)) {
+          rereadPolicy(id, entry, partition);
+        }
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());

@@ -44,7 +44,6 @@ final class Partition {
       CompletableFuture<Long> position) {}
 
   private final Brokers.Topic topic;
-  private final Brokers.Policy policy;
   private final RelayedLog log;
   private final long errorNs;
   private final Relay relay;
@@ -64,6 +63,8 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
+
+  private Brokers.Policy policy;
 
   Partition(
       Brokers.Topic topic,
@@ -133,6 +134,14 @@ final class Partition {
   void lose(long untilOffset, long nowNs) {
     fetchedUntil = new Place(untilOffset, -1);
     losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+  }
+
+  boolean takesWrites(Brokers.Copies copies) {
+    return policy.takesWrites(copies);
+  }
+
+  void follow(Brokers.Policy newer) {
+    policy = newer;
   }
 
   /**
