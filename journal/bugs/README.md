@@ -200,6 +200,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
 | [N156](N156-partly-late-reader-fails.md) | open | a newcomer's event that only reads fails, though its bound reaches back before the step that it fails on |
 | [N157](N157-clock-gaps-that-no-fault-explains.md) | open | `clock` gaps that the simulator's oracle cannot explain |
+| [N158](N158-seeds-that-were-not-traced.md) | open | simulator seeds that fail, and were not traced |
 | [N160](N160-upgraded-agent-parts-a-family.md) | fixed | upgrading the agent made a running server's forked children late |
 | [N161](N161-upgraded-agent-doubles-events.md) | fixed | upgrading the agent applied events twice |
 | [N162](N162-courier-makes-its-own-429s.md) | fixed | after a short outage, a webhook that takes one call a second did not recover |
@@ -218,3 +219,5 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N182](N182-restored-vouch-withdraws-true-violations.md) | open | `vouch --restored` withdraws true violations from since the snapshot |
 | [N183](N183-returning-node-spreads-doubt.md) | open | a node that returns soon after `vouch --restored` turns later violations into suspects |
 | [N184](N184-snapshot-from-before-a-failover.md) | open | `vouch --restored` reports success, but mends nothing if the snapshot is from before a log's last failover |
+| [N190](N190-frozen-broker-stops-alerts.md) | open | one frozen Kafka broker stops a topic's alerts, even if it holds none of the topic |
+| [N191](N191-lowered-min-insync.md) | fixed | after `min.insync.replicas` was lowered, a partition stopped its rules while a broker was down |

@@ -112,16 +112,12 @@ final class Brokers implements AutoCloseable {
 
   private final Admin admin;
 
-  /** A client asks its least busy broker about topics, and pings would make that a frozen one. */
-  private final Admin pinger;
-
   Brokers(Map<String, String> client) {
     Map<String, Object> settings = new HashMap<>(client);
     // The user's timeouts are the consumer's. A look that takes long says nothing.
     settings.put("request.timeout.ms", "5000");
     settings.put("default.api.timeout.ms", "15000");
     admin = Admin.create(settings);
-    pinger = Admin.create(settings);
   }
 
   CompletableFuture<Topic> describe(String topic) {
@@ -137,7 +133,7 @@ final class Brokers implements AutoCloseable {
   CompletableFuture<Boolean> answers(int broker) {
     DescribeFeaturesOptions options =
         new DescribeFeaturesOptions().nodeId(broker).timeoutMs(PING_MS);
-    return of(pinger.describeFeatures(options).featureMetadata())
+    return of(admin.describeFeatures(options).featureMetadata())
         .handle((_, failure) -> failure == null);
   }
 
@@ -244,6 +240,5 @@ final class Brokers implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
-    pinger.close(Duration.ZERO);
   }
 }

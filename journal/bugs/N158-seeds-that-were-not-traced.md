@@ -1,0 +1,14 @@
+# N158: simulator seeds that fail, and were not traced
+
+State: open
+
+**Found by** the simulator, in two runs of about 3,800 and 6,000 new seeds. About one seed in 350 failed. Most are needless doubt, like [N130](N130-proofs-through-readers.md) and [N157](N157-clock-gaps-that-no-fault-explains.md), and one is [N156](N156-partly-late-reader-fails.md). These are the others.
+
+| Seed | What it shows |
+|---|---|
+| 83002657 | A false violation. A failing step races with one whose arithmetic overflows, and which in the true order ends the instance first |
+| 83001170, 83003595, 82003377 | A step is the scout's violation, and a copy also publishes it as a suspect of a source that fell silent or died. It may be the rest of [V23](V23-violation-or-suspect-by-chance.md), whose claim keeps that suspect out of the log |
+| 83000648 | A violation that was held back is not released |
+| 82001541 | A withdrawal that no late event allows |
+
+**Test.** Those seeds, in `seeds.csv`. None has a scripted test yet, so another change may hide it.
