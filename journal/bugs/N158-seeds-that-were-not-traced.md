@@ -8,7 +8,8 @@ State: open
 |---|---|
 | 83002657 | A false violation. A failing step races with one whose arithmetic overflows, and which in the true order ends the instance first |
 | 83001170, 83003595, 82003377 | A step is the scout's violation, and a copy also publishes it as a suspect of a source that fell silent or died. It may be the rest of [V23](V23-violation-or-suspect-by-chance.md), whose claim keeps that suspect out of the log |
-| 83000648 | A violation that was held back is not released |
-| 82001541 | A withdrawal that no late event allows |
+| 83000648, 83005225, 83005295, 83006124 | A violation that was held back is not released |
+| 82001541, 83005592 | A withdrawal that the oracle does not allow |
+| 83005044 | Cluster time ends 206 ms behind, with no gap |
 
 **Test.** Those seeds, in `seeds.csv`. None has a scripted test yet, so another change may hide it.
