@@ -249,7 +249,8 @@ public final class KafkaRelay {
     CompletableFuture<Brokers.Policy> asked = entry.policy;
     if (asked == null) {
       entry.policy =
-          CompletableFuture.supplyAsync(() -> brokers.policy(id.topic()), Thread::startVirtualThread);
+          CompletableFuture.supplyAsync(
+              () -> brokers.policy(id.topic()), Thread::startVirtualThread);
     } else if (asked.isDone()) {
       entry.policy = null;
       partition.follow(asked.join());
