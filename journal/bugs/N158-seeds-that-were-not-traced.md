@@ -12,4 +12,4 @@ State: open
 | 82001541, 83005592 | A withdrawal that the oracle does not allow |
 | 83005044 | Cluster time ends 206 ms behind, with no gap |
 
-**Test.** Those seeds, in `seeds.csv`. None has a scripted test yet, so another change may hide it.
+**Test.** Those seeds are in `seeds.csv`, as are the ones with needless doubt that were not shown to be another bug. None has a scripted test yet, so another change may hide it.
