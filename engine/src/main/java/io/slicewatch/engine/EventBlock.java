@@ -41,6 +41,7 @@ public final class EventBlock {
   private final int[] earlyNs;
   private final int[] lateNs;
   private final long[] tagsNs;
+  private final boolean[] hasOwnTag;
   private int size;
 
   /** A few hundred events for each rule are enough for the engine to run at full speed. */
@@ -57,6 +58,7 @@ public final class EventBlock {
     earlyNs = new int[capacity];
     lateNs = new int[capacity];
     tagsNs = new long[capacity];
+    hasOwnTag = new boolean[capacity];
   }
 
   /**
@@ -91,6 +93,12 @@ public final class EventBlock {
     earlyNs[event] = early;
     lateNs[event] = late;
     tagsNs[event] = tagNs;
+    hasOwnTag[event] = tagNs != Tags.NONE;
+  }
+
+  /** Says that the event's tag is that of an earlier one of its source. */
+  public void markTagInherited(int event) {
+    hasOwnTag[event] = false;
   }
 
   public void markLost(int event) {
@@ -129,6 +137,7 @@ public final class EventBlock {
     System.arraycopy(from.earlyNs, first, earlyNs, size, count);
     System.arraycopy(from.lateNs, first, lateNs, size, count);
     System.arraycopy(from.tagsNs, first, tagsNs, size, count);
+    System.arraycopy(from.hasOwnTag, first, hasOwnTag, size, count);
     size += count;
   }
 
@@ -195,6 +204,10 @@ public final class EventBlock {
    */
   public long tagNs(int event) {
     return tagsNs[event];
+  }
+
+  public boolean hasOwnTag(int event) {
+    return hasOwnTag[event];
   }
 
   public int source(int event) {

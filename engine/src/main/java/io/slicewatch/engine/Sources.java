@@ -46,6 +46,14 @@ public final class Sources {
     return incarnation >>> Integer.SIZE != UNORDERED;
   }
 
+  /**
+   * The incarnation under which an accepted event is logged once more, as late, if its bound
+   * reaches into judged time. The two have one sequence number. Logs hold such incarnations too.
+   */
+  public static long partlyLate(long incarnation) {
+    return Hashing.komihash5_0().hashLongToLong(incarnation);
+  }
+
   /** Returns the number of the source with this name and incarnation, adding it if it is new. */
   public int intern(String name, long incarnation) {
     byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);

@@ -117,7 +117,10 @@ final class EntryRouter implements LaneRecords {
               && cursor.tagNs() == Tags.NONE
               && cursor.timeNs() - cursor.earlyNs() - lastTagNs < INHERITED_TAG_NS;
       lastTagNs = inherits ? lastTagNs : cursor.tagNs();
-      router.setTiming(cursor.earlyNs(), cursor.lateNs(), lastTagNs);
+      router.setTiming(cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
+      if (inherits) {
+        router.inheritTag(lastTagNs);
+      }
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.lane;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.Sources;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +34,7 @@ final class PartlyLate {
       }
       if (!source.equals(last)) {
         // With an incarnation of their own, they are not taken for the accepted events.
-        long incarnation = Hashing.komihash5_0().hashLongToLong(source.info.incarnation());
+        long incarnation = Sources.partlyLate(source.info.incarnation());
         draft.note(new Note.Passing(source.info.name(), incarnation, event.sequence));
       }
       last = source;

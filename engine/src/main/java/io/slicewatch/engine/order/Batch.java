@@ -39,6 +39,9 @@ final class Batch {
 
   static final int TAGGED = 16;
 
+  /** The flag of an event whose tag is that of an earlier one of its source. */
+  static final int INHERITED = 32;
+
   static final int COLUMNS = 8;
   private static final int LINE_BYTES = 64;
 

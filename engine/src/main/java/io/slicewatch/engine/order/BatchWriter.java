@@ -16,7 +16,7 @@ final class BatchWriter {
    */
   private static final int WORDS = 4;
 
-  private static final int FLAG_BITS = 5;
+  private static final int FLAG_BITS = 6;
 
   private final ByteWriter rows = new ByteWriter(4096);
   private final ByteWriter header = new ByteWriter(16);
@@ -32,6 +32,7 @@ final class BatchWriter {
   private long bounds;
   private boolean areBoundsOdd;
   private long tagNs;
+  private boolean isTagInherited;
   private int mostEarlyNs;
   private int mostLateNs;
 
@@ -43,6 +44,17 @@ final class BatchWriter {
       areBoundsOdd = !isPackable(earlyNs) || !isPackable(lateNs);
     }
     this.tagNs = tagNs;
+    isTagInherited = false;
+  }
+
+  /** See {@link Router#inheritTag}. */
+  void inheritTag(long earlierTagNs) {
+    tagNs = earlierTagNs;
+    isTagInherited = true;
+  }
+
+  boolean hasOwnTag() {
+    return tagNs != Tags.NONE && !isTagInherited;
   }
 
   private static boolean isPackable(int boundNs) {
@@ -69,7 +81,7 @@ final class BatchWriter {
     }
     if (tagNs != Tags.NONE) {
       rows.writeLong(tagNs);
-      kind |= Batch.TAGGED;
+      kind |= isTagInherited ? Batch.TAGGED | Batch.INHERITED : Batch.TAGGED;
     }
     if ((flags & EventBlock.LATE) != 0) {
       rows.writeLong(originalNs);

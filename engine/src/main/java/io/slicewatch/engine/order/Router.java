@@ -75,6 +75,11 @@ public final class Router {
         tagNs);
   }
 
+  /** Gives those events, which have no tag, that of an earlier one of their source. */
+  public void inheritTag(long tagNs) {
+    writer.inheritTag(tagNs);
+  }
+
   /**
    * Routes an event.
    *
@@ -106,6 +111,8 @@ public final class Router {
     destinations.hashKeys(bytes, offset, flags != 0);
     int event = writer.count();
     long earliestNs = (flags & EventBlock.LATE) == 0 ? timeNs : Route.earliestNs(originalNs);
+    // Such a reader is judged in one place, but bears on the races of its key's other events.
+    boolean bearsOnRaces = writer.hasOwnTag() || (flags & EventBlock.LATE) != 0;
     boolean wanted = false;
     for (Lead lead : destinations.leads) {
       // Nearly always, all the positions of the leading key are in one piece.
@@ -118,7 +125,11 @@ public final class Router {
           wanted |= select(event, piece);
           break;
         }
-        wanted |= select(event, destination.route(), destinations.hashByField, source, sequence);
+        Route route = destination.route();
+        boolean isSpread = route.isReader() && !bearsOnRaces;
+        long eventHash = isSpread ? Positions.eventHash(names.incarnation(source), sequence) : 0;
+        long first = route.firstPosition(destinations.hashByField, eventHash);
+        wanted |= select(event, first, isSpread ? first : route.lastOfBinding(first));
       }
     }
     if (wanted) {
@@ -127,11 +138,7 @@ public final class Router {
     }
   }
 
-  private boolean select(int event, Route route, long[] hashByField, int source, long sequence) {
-    long eventHash =
-        route.isReader() ? Positions.eventHash(names.incarnation(source), sequence) : 0;
-    long first = route.firstPosition(hashByField, eventHash);
-    long last = route.lastPosition(first);
+  private boolean select(int event, long first, long last) {
     int firstPiece = index.pieceOf(first);
     int lastPiece = last == first ? firstPiece : index.pieceOf(last);
     boolean wanted = false;

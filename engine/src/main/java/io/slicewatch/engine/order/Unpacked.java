@@ -140,6 +140,9 @@ final class Unpacked {
     if (flagged == 0) {
       return;
     }
+    if ((flagged & Batch.INHERITED) != 0) {
+      block.markTagInherited(added);
+    }
     if ((flagged & EventBlock.LOST) != 0) {
       block.markLost(added);
     }

@@ -47,6 +47,7 @@ final class Commutation {
   private final Rule text;
 
   private final BitSet observers = new BitSet();
+  private final BitSet computingObservers = new BitSet();
   private final BitSet fieldless = new BitSet();
   private final BitSet timeReaders = new BitSet();
   private final BitSet steeredByTime = new BitSet();
@@ -83,6 +84,10 @@ final class Commutation {
       observers.set(
           trigger,
           lines.stream().allMatch(on -> on.target() == Line.STAY && on.assignments().isEmpty()));
+      computingObservers.set(
+          trigger,
+          observers.get(trigger)
+              && lines.stream().anyMatch(on -> on.guard() != null && Expr.hasArithmetic(on.guard())));
       fieldless.set(
           trigger, lines.stream().noneMatch(on -> Formulas.effectReads(on, Expr.FieldRef.class)));
       timeReaders.set(
@@ -147,6 +152,19 @@ final class Commutation {
 
   boolean isObserver(int trigger) {
     return observers.get(trigger);
+  }
+
+  /** Whether a trigger is an observer with arithmetic, which freezes an instance if it overflows. */
+  boolean computes(int trigger) {
+    return computingObservers.get(trigger);
+  }
+
+  boolean hasObserversThatCompute() {
+    return !computingObservers.isEmpty();
+  }
+
+  boolean hasWriters() {
+    return observers.cardinality() < sumTargets.length;
   }
 
   /** Whether what a trigger does, messages apart, follows from its keys and time. */

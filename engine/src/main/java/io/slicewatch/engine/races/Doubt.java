@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.ArrayList;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.List;
@@ -60,6 +61,27 @@ record Doubt(List<Scenario> scenarios, List<Failure> unjudged, long untriedUntil
       fromNs = Math.min(fromNs, failure.racing().firstNs());
     }
     return fromNs;
+  }
+
+  /**
+   * The span in which a step races with a deadline of the trace. Its row knows only the instant,
+   * but the orders that have the same deadline know the bounds of the event that started it.
+   */
+  Span racingWith(Moment deadline) {
+    List<Span> known = new ArrayList<>();
+    for (Scenario scenario : scenarios) {
+      Moment own = scenario.own().deadline();
+      if (own.timeNs() == deadline.timeNs() && !own.isOpen()) {
+        known.add(own.racing());
+      }
+      scenario.failures().stream()
+          .filter(failure -> failure.stepNs() == deadline.timeNs())
+          .forEach(failure -> known.add(failure.racing()));
+    }
+    return known.stream()
+        .reduce(Span::intersection)
+        .map(span -> span.intersection(deadline.possible()).hull(deadline.racing()))
+        .orElse(deadline.racing());
   }
 
   /** Whether every order has an unreported failure that can stand for one of the trace. */

@@ -39,6 +39,7 @@ final class FailureJudge {
   private final Map<Key, Slice> longSlices = new HashMap<>();
   final long cutNs;
   private int rememberedEvents;
+  private @Nullable PartlyLate partlyLate;
 
   FailureJudge(Engine engine, Slices slices, long cutNs) {
     this.cutNs = cutNs;
@@ -50,11 +51,14 @@ final class FailureJudge {
     return slices.chains.equals(chains);
   }
 
-  /** Whether a violation, or a gap's suspect, failed by too small a margin to be sure. */
+  /** Whether a race that no replay follows may have spared a violation, or a gap's suspect. */
   boolean isUnsure(RuleRaces races, Verdict verdict) {
-    if (!races.commutation().hasGuardsOnTimeOrVariables()
-        || verdict.evidence().isEmpty()
-        || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
+    Commutation commutation = races.commutation();
+    if (verdict.evidence().isEmpty()
+        || !(verdict.evidence().getLast() instanceof Evidence.Event)
+        || !(commutation.hasGuardsOnTimeOrVariables()
+            || commutation.hasObserversThatCompute()
+            || (commutation.hasWriters() && !partlyLate().isEmpty()))) {
       return false;
     }
     Binding binding = Binding.of(races.rule(), verdict.binding());
@@ -82,10 +86,26 @@ final class FailureJudge {
         if (crossing != null) {
           races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
         }
-        return !ruling.stands();
+        return !ruling.stands()
+            || slice.margins.mayMeetOverflow(index, met)
+            || readsForgottenState(commutation, slice.matches.get(index));
       }
     }
     return false;
+  }
+
+  /** An event that can change an instance needs no such check: its late record is a gap there. */
+  private boolean readsForgottenState(Commutation commutation, Match match) {
+    return commutation.hasWriters()
+        && commutation.isObserver(match.route().trigger())
+        && partlyLate().has(slices.chains.block(), match);
+  }
+
+  private PartlyLate partlyLate() {
+    if (partlyLate == null) {
+      partlyLate = new PartlyLate(engine.sources(), slices.chains.block());
+    }
+    return partlyLate;
   }
 
   /** See {@link Margins#hasRival}. */

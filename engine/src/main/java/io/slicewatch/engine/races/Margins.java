@@ -239,6 +239,18 @@ final class Margins {
         && !unordered(index, i -> rivals.get(slice.get(i).trigger()), 1).isEmpty();
   }
 
+  /**
+   * Whether an observer that may have come before an event overflows on the instance that it met.
+   */
+  boolean mayMeetOverflow(int index, InstanceState met) {
+    IntPredicate overflows =
+        i -> steps.commutation.computes(slice.get(i).trigger()) && steps.overflows(slice.get(i), met);
+    return met.isLive()
+        && !isOfOneSource
+        && triggers.stream().anyMatch(steps.commutation::computes)
+        && !unordered(index, i -> i > index && overflows.test(i), 1).isEmpty();
+  }
+
   /** Up to so many of the wanted events that are not known to come before or after one. */
   private List<Integer> unordered(int index, IntPredicate isWanted, int most) {
     SliceEvent event = slice.get(index);

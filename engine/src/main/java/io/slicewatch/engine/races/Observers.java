@@ -63,7 +63,7 @@ final class Observers {
       SliceEvent event = events.get(i);
       Scenario after = steps.asRows(steps.reachAsRows(trace, event.timeNs()), event);
       trace = after.withoutFailures();
-      if (!steps.commutation.isObserver(event.trigger())) {
+      if (!steps.isObserver(event)) {
         writersBefore++;
       } else if (event.timeNs() <= stretch.untilNs() && after.hasFailed()) {
         failing.add(new Placed(event, writersBefore));

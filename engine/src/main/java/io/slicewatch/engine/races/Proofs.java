@@ -7,7 +7,7 @@ import java.util.List;
  * Tells which events are known to be on one side of a given event, directly or by a chain of
  * proofs. They must be asked about nearest first.
  *
- * <p>No chain passes through a reader, since a shard may get only some of those.
+ * <p>No chain passes through a reader that is spread, since a shard may get only some of those.
  */
 final class Proofs {
   /** Bounds the work for each event of a busy slice. A proof that is missed only adds doubt. */
@@ -42,7 +42,7 @@ final class Proofs {
     for (int i = 0; i < links.size() && !isProved; i++) {
       isProved = looksBack ? next.precedes(links.get(i)) : links.get(i).precedes(next);
     }
-    if (isProved && !isFull() && !next.route().isReader()) {
+    if (isProved && !isFull() && !next.isSpread()) {
       links.add(next);
     }
     return isProved;

@@ -357,9 +357,10 @@ final class RaceSearch {
 
   /**
    * Picks the bindings in doubt that are due or that the stretch has events for, and those whose
-   * events are {@linkplain Commutation#isSteeredByTime steered by time}.
+   * events are {@linkplain Commutation#isSteeredByTime steered by time} or {@linkplain
+   * ScenarioSteps#freezes overflow}.
    *
-   * @param doubting the rules that have either
+   * @param doubting the rules that may have any
    */
   void searchRaced(BitSet doubting) {
     for (int rule = doubting.nextSetBit(0); rule >= 0; rule = doubting.nextSetBit(rule + 1)) {
@@ -378,7 +379,9 @@ final class RaceSearch {
 
   private void searchRaced(RuleRaces races, Route route, int link) {
     boolean isWhole = route.mask() == races.rule().fullMask();
-    if (races.commutation().isSteeredByTime(route.trigger()) || mayMeetBadTimes(races)) {
+    if (races.commutation().isSteeredByTime(route.trigger())
+        || mayMeetBadTimes(races)
+        || freezes(races, route, chains.event(link))) {
       pick(races, Binding.of(route, block, chains.event(link)), Kin.ALL);
     } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.links.hashes[link])) {
       Binding binding = Binding.of(route, block, chains.event(link));
@@ -389,6 +392,11 @@ final class RaceSearch {
         races.raced.forEachContaining(binding, child -> add(races, child));
       }
     }
+  }
+
+  private boolean freezes(RuleRaces races, Route route, int event) {
+    return races.commutation().computes(route.trigger())
+        && races.steps().freezes(SliceEvent.of(route, sources, block, event));
   }
 
   /** Picks a binding, and some of those that contain it. */

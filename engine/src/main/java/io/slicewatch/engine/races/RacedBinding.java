@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace what the trace's order has made of the binding
  * @param doubt what other orders have, or null if they agree
  * @param pending the events up to the rule's cut that neither has taken, since they race with
- *     something after it
+ *     something after it, and the {@link Links} among them
  */
 record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pending) {
   /** A binding that is in no race. */

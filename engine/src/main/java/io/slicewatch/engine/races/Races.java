@@ -137,6 +137,7 @@ public final class Races implements Lookahead, VerdictSink {
           rule,
           races.raced.size() > 0
               || races.commutation().isSteeredByTime()
+              || races.commutation().hasObserversThatCompute()
               || search.mayMeetBadTimes(races));
     }
     search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));

@@ -76,6 +76,31 @@ final class ScenarioSteps {
     return level;
   }
 
+  /** Whether an event is taken to change no instance, in any order. */
+  boolean isObserver(SliceEvent event) {
+    return commutation.isObserver(event.trigger()) && !freezes(event);
+  }
+
+  /**
+   * Whether an event would be an observer, but for fields that overflow in some state even with the
+   * initial values. It commutes with nothing.
+   */
+  boolean freezes(SliceEvent event) {
+    return commutation.computes(event.trigger())
+        && IntStream.range(0, rule.stateCount())
+            .anyMatch(state -> overflows(event, InstanceState.untimed(state, fresh.variables())));
+  }
+
+  boolean overflows(SliceEvent event, InstanceState met) {
+    Line[] lines = event.route().lines(met.state());
+    if (event.isLost() || lines.length == 0) {
+      return false;
+    }
+    load(event);
+    met.load(frame, declared);
+    return frame.stepShifted(lines, 0) == null && frame.overflowed();
+  }
+
   /** Whether an event steps the instance at a level. */
   boolean reaches(SliceEvent event, int level) {
     return level < event.levels() && (event.route().mask() & ~rule.levels()[level]) == 0;
@@ -106,6 +131,9 @@ final class ScenarioSteps {
    * @param isRoughEnough whether sums that commute only roughly will do
    */
   boolean commutes(SliceEvent event, int trigger, List<Scenario> scenarios, boolean isRoughEnough) {
+    if (freezes(event)) {
+      return false;
+    }
     boolean inEach = !scenarios.isEmpty();
     for (Scenario scenario : scenarios) {
       inEach &=

@@ -20,6 +20,7 @@ import java.util.Arrays;
  * @param place its index in the block that it came in, or {@link #STORED} if it was kept from
  *     before
  * @param levels how many of a binding's levels have yet to take it, counted from the first
+ * @param isSpread whether it is a reader that only one of its binding's shards is sure to get
  */
 record SliceEvent(
     Route route,
@@ -33,7 +34,9 @@ record SliceEvent(
     byte[] bytes,
     int offset,
     int place,
-    int storedErrorNs) {
+    int storedErrorNs,
+    boolean isSpread,
+    Links.Causes causes) {
 
   static final int STORED = -1;
 
@@ -50,7 +53,9 @@ record SliceEvent(
         block.bytes(event),
         block.offset(event),
         event,
-        0);
+        0,
+        route.isReader() && !block.hasOwnTag(event),
+        Links.Causes.NONE);
   }
 
   int trigger() {
@@ -79,6 +84,11 @@ record SliceEvent(
 
   /** Whether this is known to have come before an event that is later in the trace. */
   boolean precedes(SliceEvent later) {
+    return plainlyPrecedes(later) || later.causes.follow(this);
+  }
+
+  /** Whether the two alone show that. */
+  boolean plainlyPrecedes(SliceEvent later) {
     return span.lastNs() <= later.span.firstNs()
         || isProved(
             timeNs,
@@ -126,7 +136,9 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        storedErrorNs);
+        storedErrorNs,
+        isSpread,
+        causes);
   }
 
   SliceEvent withTimerStart(Span start) {
@@ -142,7 +154,9 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        storedErrorNs);
+        storedErrorNs,
+        isSpread,
+        causes);
   }
 
   /** This event, meeting a stored time with an error. See {@link StoredTimes}. */
@@ -159,7 +173,27 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        errorNs);
+        errorNs,
+        isSpread,
+        causes);
+  }
+
+  SliceEvent after(Links.Causes known) {
+    return new SliceEvent(
+        route,
+        timeNs,
+        span,
+        timerStart,
+        tagNs,
+        incarnation,
+        isLost,
+        levels,
+        bytes,
+        offset,
+        place,
+        storedErrorNs,
+        isSpread,
+        known);
   }
 
   void write(ByteWriter out) {
@@ -199,6 +233,8 @@ record SliceEvent(
         in.readBytes(),
         0,
         STORED,
-        in.readCount());
+        in.readCount(),
+        false,
+        Links.Causes.NONE);
   }
 }

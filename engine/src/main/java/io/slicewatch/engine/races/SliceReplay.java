@@ -60,6 +60,7 @@ final class SliceReplay {
   private final ScenarioSteps steps;
   private final Orders orders;
   private final Stretch stretch;
+  private final List<SliceEvent> slice;
   private final Writers writers;
   private final Observers observers;
 
@@ -81,6 +82,7 @@ final class SliceReplay {
   private long undecidedNs = Long.MAX_VALUE;
   private boolean hasRaced;
   private boolean differedBeforeMove;
+  private @Nullable Doubt doubtBeforeMove;
 
   /** Plays a binding from what was kept, given its events after the cut. */
   SliceReplay(
@@ -96,10 +98,13 @@ final class SliceReplay {
     this.trace = start.trace();
     this.doubt = start.doubt();
     this.kept = start;
-    List<SliceEvent> all = new ArrayList<>(start.pending());
-    all.addAll(events);
+    List<SliceEvent> given = new ArrayList<>(start.pending());
+    given.addAll(events);
+    this.slice = Links.trace(given, this::isLink, stretch.horizonNs);
+    List<SliceEvent> all = new ArrayList<>(slice);
+    all.subList(0, start.pending().size()).removeIf(this::isLink);
     List<SliceEvent> changing = new ArrayList<>(all);
-    changing.removeIf(event -> steps.commutation.isObserver(event.trigger()));
+    changing.removeIf(steps::isObserver);
     this.writers = new Writers(steps, changing, stretch.horizonNs);
     this.observers = new Observers(steps, orders, writers, stretch, trace, all);
     if (doubt != null) {
@@ -123,11 +128,19 @@ final class SliceReplay {
 
   /** What to go on from when the rule's cut is at the end of the stretch. */
   RacedBinding kept() {
-    List<SliceEvent> pending =
-        writers.events.subList(keptWriters, writers.events.size()).stream()
-            .filter(event -> event.timeNs() <= stretch.untilNs)
-            .toList();
-    return new RacedBinding(kept.trace(), kept.doubt(), pending);
+    List<SliceEvent> pending = new ArrayList<>();
+    int passed = 0;
+    for (SliceEvent event : slice) {
+      passed += steps.isObserver(event) ? 0 : 1;
+      if (passed > keptWriters && event.timeNs() <= stretch.untilNs && !event.isSpread()) {
+        pending.add(event);
+      }
+    }
+    return new RacedBinding(kept.trace(), kept.doubt(), Links.needed(pending, this::isLink));
+  }
+
+  private boolean isLink(SliceEvent event) {
+    return steps.isObserver(event) && !event.isSpread();
   }
 
   private void play() {
@@ -188,6 +201,7 @@ final class SliceReplay {
             || Math.min(dueNs, floorNs) <= observers.neededNs()
             || unjudged.stream().anyMatch(step -> stretch.holds(step.timeNs));
     differedBeforeMove = ownDiffers();
+    doubtBeforeMove = doubt;
     if (!isNeeded) {
       return null;
     } else if (dueNs < floorNs) {
@@ -294,7 +308,8 @@ final class SliceReplay {
       if (differedBeforeMove) {
         noteMeeting(new Step(due.deadlineNs(), null));
       }
-      awaitJudgment(new Step(due.deadlineNs(), null), due.deadline().racing());
+      Doubt before = Objects.requireNonNullElse(doubtBeforeMove, doubt);
+      awaitJudgment(new Step(due.deadlineNs(), null), before.racingWith(due.deadline()));
     }
   }
 

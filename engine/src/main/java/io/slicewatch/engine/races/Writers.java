@@ -20,6 +20,10 @@ final class Writers {
   private final ScenarioSteps steps;
   private final long horizonNs;
   private final BitSet triggers = new BitSet();
+
+  /** The writers that {@linkplain ScenarioSteps#freezes commute with nothing}. */
+  private final BitSet freezing = new BitSet();
+
   private final long[] floorsNs;
 
   /** For each writer, the last of the unbroken run of its source's that it is in. */
@@ -39,6 +43,7 @@ final class Writers {
       runEnds[i] = goesOn ? runEnds[i + 1] : i;
       floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
       triggers.set(events.get(i).trigger());
+      freezing.set(i, steps.freezes(events.get(i)));
     }
   }
 
@@ -82,8 +87,12 @@ final class Writers {
               && lastRacer(first, limit, scenarios, scenarios, mostEvents > Orders.FEW_EVENTS)
                   == first;
       if (!isAlone && end <= limit) {
-        end =
-            Math.clamp(lastRacer(member, limit, scenarios, List.of(), false) + 1L, end, limit + 1);
+        int last = lastRacer(member, limit, scenarios, List.of(), false);
+        if (events.get(last).timeNs() > horizonNs) {
+          // A proof that it came later may pass through an event that is not known yet.
+          return UNKNOWN;
+        }
+        end = Math.clamp(last + 1L, end, limit + 1);
       }
     }
     return end;
@@ -111,11 +120,11 @@ final class Writers {
         i < events.size()
             && last < limit
             && floorsNs[i] < event.span().lastNs()
-            && (!rivals.isEmpty() || floorsNs[i] <= Math.max(nearNs, missedNs));
+            && (!rivals.isEmpty() || i < freezing.length() || floorsNs[i] <= Math.max(nearNs, missedNs));
         i++) {
       SliceEvent later = events.get(i);
       if ((!followers.covers(later)
-              && (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs))
+              && (rivals.get(later.trigger()) || freezing.get(i) || later.span().firstNs() <= missedNs))
           || later.span().lastNs() <= nearNs) {
         last = i;
       }

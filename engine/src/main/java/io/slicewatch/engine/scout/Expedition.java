@@ -119,6 +119,9 @@ final class Expedition implements TraceSink, AutoCloseable {
       }
       if (isLost) {
         tap.lookout.blockUntil(tap.lookout.isWriter(tap.route) ? timeNs : Long.MIN_VALUE);
+        if ((block.flags(event) & EventBlock.LATE) != 0) {
+          tap.lookout.lateAt(timeNs);
+        }
         continue;
       }
       if (tap.queue(event, hashByField, threads)) {

@@ -63,6 +63,7 @@ final class Lookout {
   private Suspects uncertain = new Suspects();
   private Map<String, Long> overdue = Map.of();
   private long blockedUntilNs;
+  private long lateUntilNs = Long.MIN_VALUE;
 
   /** Every event that is neither overdue nor threaded truly happened after this. */
   private long knownNs = Long.MIN_VALUE;
@@ -150,6 +151,17 @@ final class Lookout {
   /** Says that a gap, or a drop, has its place at a time. Only the engine reasons about those. */
   void blockUntil(long timeNs) {
     blockedUntilNs = Math.max(blockedUntilNs, timeNs);
+  }
+
+  /** Says that a late event has its place at a time. */
+  void lateAt(long timeNs) {
+    lateUntilNs = Math.max(lateUntilNs, timeNs);
+  }
+
+  /** The engine doubts a failure of an event whose bound reached into judged time. */
+  private boolean mayBePartlyLate(EventBlock event) {
+    long earliestNs = event.earliestNs(0);
+    return earliestNs < event.timeNs(0) && earliestNs < Math.max(cutNs(), lateUntilNs);
   }
 
   /** Looks whether an event fails. Every known event before it has been threaded. */
@@ -308,7 +320,9 @@ final class Lookout {
       return;
     }
     EventBlock event = suspect.event();
-    if (event != null && event.latestNs(0) > knownNs) {
+    if (event != null && mayBePartlyLate(event)) {
+      return;
+    } else if (event != null && event.latestNs(0) > knownNs) {
       tooRecent.add(suspect);
       return;
     }

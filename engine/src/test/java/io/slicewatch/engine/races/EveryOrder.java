@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.wire.Tags;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
@@ -57,7 +58,8 @@ final class EveryOrder {
   long firstRacedFailureNs = Long.MAX_VALUE;
 
   private final Map<String, String> binding;
-  private final Predicate<Trigger> carriesProofs;
+  private final Predicate<Trigger> isWriter;
+  private final Predicate<Trigger> isReader;
   private final List<Move> moves = new ArrayList<>();
   private Collection<World> worlds;
 
@@ -71,16 +73,19 @@ final class EveryOrder {
   /**
    * Tries a binding's slice up to a time.
    *
-   * @param carriesProofs the triggers through whose events one proof of order may lead to another
+   * @param isWriter the triggers whose events can change an instance
+   * @param isReader those through whose untagged events no proof of order leads to another
    */
   EveryOrder(
       Rule rule,
       Map<String, String> binding,
       List<Stamped> trace,
       long endNs,
-      Predicate<Trigger> carriesProofs) {
+      Predicate<Trigger> isWriter,
+      Predicate<Trigger> isReader) {
     this.binding = binding;
-    this.carriesProofs = carriesProofs;
+    this.isWriter = isWriter;
+    this.isReader = isReader;
     Interpreter start = Interpreter.ofSlice(rule, binding);
     this.worlds = List.of(new World(0, start, Set.of(), false));
     for (Stamped stamped : trace) {
@@ -149,7 +154,7 @@ final class EveryOrder {
         && earlier[1] == 0
         && !hasDeadlineRaced
         && commonFailures().isEmpty()
-        && race.stream().allMatch(move -> carriesProofs.test(move.trigger))
+        && race.stream().allMatch(move -> isWriter.test(move.trigger))
         && worlds.stream().allMatch(world -> world.hasFailed)) {
       demands.add(new Demand(race.getFirst().stamped.timeNs(), race.getLast().stamped.timeNs()));
     }
@@ -265,7 +270,8 @@ final class EveryOrder {
     // An event that carries no proofs is left unordered with all that come after it, or before it.
     for (int i = 0; i < earlier.length; i++) {
       int bit = 1 << i;
-      if (!carriesProofs.test(race.get(i).trigger) && leadsOn(earlier, i)) {
+      Move move = race.get(i);
+      if (isReader.test(move.trigger) && move.stamped.tagNs() == Tags.NONE && leadsOn(earlier, i)) {
         for (int later = i + 1; later < earlier.length; later++) {
           earlier[later] &= ~bit;
         }

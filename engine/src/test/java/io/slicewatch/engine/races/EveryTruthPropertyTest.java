@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.engine.Binding;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -189,7 +191,8 @@ final class EveryTruthPropertyTest {
               slice.binding,
               trace.stamped,
               trace.endNs,
-              trigger -> !commutation.isObserver(rule.triggers().indexOf(trigger)));
+              trigger -> !commutation.isObserver(rule.triggers().indexOf(trigger)),
+              trigger -> version.route(rule.triggers().indexOf(trigger)).isReader());
       // A total that a failure has refused or reset in a race is afterwards known only roughly.
       long exactUntilNs =
           RacedTrace.ROUGH_TOTALS.contains(slice.rule)
@@ -226,5 +229,20 @@ final class EveryTruthPropertyTest {
       assertThat(whole.contains(verdict)).as(describe(trace, slice, whole, verdict)).isTrue();
     }
     assertThat(shaken).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @MethodSource("traces")
+  void norOnWhichShardGetsAReader(RacedTrace trace) {
+    List<Verdict> whole = trace.verdicts(trace.shards(1000).whole());
+    bySlice(whole.stream().map(EveryTruthPropertyTest::finding).toList()).keySet().stream()
+        .filter(slice -> ruleOf(trace, slice).routes().stream().anyMatch(Route::isReader))
+        .forEach(slice -> {
+          RuleVersion rule = ruleOf(trace, slice);
+          RacingShards cut = trace.shards(3).cutInside(rule.index(), Binding.of(rule, slice.binding));
+          assertThat(trace.verdicts(cut))
+              .as(describe(trace, slice, whole, ""))
+              .containsExactlyInAnyOrderElementsOf(whole);
+        });
   }
 }

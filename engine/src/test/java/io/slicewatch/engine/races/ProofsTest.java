@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Binding;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +58,6 @@ final class ProofsTest {
   }
 
   @Test
-  @KnownBug("N130")
   void theTagOfASourcesEarlierEventDoes() {
     emit(TAG_NS, "guard", "lock", Tags.NONE);
     long signedNs = events.getLast().tag();
@@ -65,6 +65,27 @@ final class ProofsTest {
     emit(signedNs + 2, "visitor", "open", TAG_NS - MS);
 
     assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void soDoesAChainThroughAnotherSourcesReader() {
+    emit(TAG_NS, "guard", "lock", Tags.NONE);
+    for (int i = 0; i < 10; i++) {
+      long signedNs = events.getLast().tag();
+      emit(signedNs + 1, "visitor" + i, "open", signedNs);
+    }
+
+    assertThat(verdicts()).hasSize(10).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void aChainToAReaderProvesNothingOfOneBesideIt() {
+    emit(TAG_NS, "guard", "lock", Tags.NONE);
+    long signedNs = events.getLast().tag();
+    emit(signedNs + 1, "visitor", "open", signedNs);
+    emit(signedNs + 2, "stranger", "open", TAG_NS - MS);
+
+    assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(true, false);
   }
 
   private void emit(long timeNs, String source, String type, long tagNs) {
@@ -80,6 +101,11 @@ final class ProofsTest {
                 event lock(k: key) event open(k: key) event ping(k: key)
                 rule locked per k { expect no open after lock }
                 """));
-    return new RacingShards(program, events, at(5000), 1000).whole().verdicts;
+    List<Verdict> whole = new RacingShards(program, events, at(5000), 1000).whole().verdicts;
+    Binding key = Binding.of(program.rule(0), Map.of("k", "k1"));
+    assertThat(new RacingShards(program, events, at(5000), 1).cutInside(0, key).verdicts)
+        .as("if the key's readers are spread")
+        .containsExactlyInAnyOrderElementsOf(whole);
+    return whole;
   }
 }

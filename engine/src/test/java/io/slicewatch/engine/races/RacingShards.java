@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -131,6 +132,18 @@ final class RacingShards {
     restore.finish();
     whole.runTo(log.size(), Long.MAX_VALUE);
     finish(whole);
+    return this;
+  }
+
+  /** Runs two engines that are cut in the middle of a rule's binding. */
+  RacingShards cutInside(int rule, Binding binding) {
+    PositionRange key = binding.range(program, program.rule(rule));
+    long middle = key.first() + ((key.last() - key.first()) >>> 1);
+    for (PositionRange half : List.of(PositionRange.ALL.below(middle), PositionRange.ALL.from(middle))) {
+      Shard shard = new Shard(half, 0);
+      shard.runTo(log.size(), Long.MAX_VALUE);
+      finish(shard);
+    }
     return this;
   }
 

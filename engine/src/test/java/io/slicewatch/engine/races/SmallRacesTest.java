@@ -44,6 +44,25 @@ final class SmallRacesTest {
             .toList();
   }
 
+  /** All were lifted, so none can have come after its stamp, and the last is after both others. */
+  @Test
+  void aTimeoutStandsWhicheverOfTwoEventsStartedItsTimer() {
+    emit(0, "one", "y", 0);
+    emit(300, "one", "y", 0, emit(100, "other", "x", 0).tag());
+    events.replaceAll(each -> new Stamped(each.event(), 300 * ERROR_NS, 0, each.tagNs()));
+
+    assertThat(
+            check(
+                """
+                rule r per a {
+                  state start   { on x -> open }
+                  state open    { on y -> closing }
+                  state closing { after 2s fail "late" -> done }
+                }
+                """))
+        .containsExactly("violation: late");
+  }
+
   @Test
   void theEventThatFailsInEveryOrderIsTheViolation() {
     emit(0, "one", "x", 0);

@@ -209,7 +209,12 @@ public final class Route {
 
   /** The highest position, unsigned and included, of an event with this lowest one. */
   public long lastPosition(long firstPosition) {
-    return kind == Kind.READER ? firstPosition : firstPosition | openBits;
+    return kind == Kind.READER ? firstPosition : lastOfBinding(firstPosition);
+  }
+
+  /** The highest position of the binding of an event that has this position. */
+  public long lastOfBinding(long position) {
+    return position | openBits;
   }
 
   /** The lines of a state that name the event, in order. The caller must not change the array. */

@@ -1,0 +1,83 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** An event that only tests an instance still freezes it, if its arithmetic overflows. */
+final class OverflowsInRacesTest extends StampedScenarios {
+  private static final String EVENTS =
+      """
+      event open(k: key, n: int) event test(k: key, n: int) event use(k: key) event shut(k: key)
+      """;
+  private static final String RULES =
+      EVENTS
+          + """
+          rule r per k {
+            var v: int = 0
+            state start { on open set v = n -> open }
+            state open  { on test if v + n + n == 7 fail "seven"
+                          on use fail "used"
+                          on shut -> shut
+                          after 10s fail "open" -> done }
+            state shut  { on use fail "shut" }
+          }
+          """;
+
+  @Test
+  void aFailureThatItMayHaveComeBeforeIsASuspect() {
+    emit(0, 1, "a", "open");
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", Long.MAX_VALUE);
+
+    assertThat(failures(RULES)).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void alsoIfAVariableMakesItOverflow() {
+    emit(0, 1, "a", "open", Long.MAX_VALUE);
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", 1);
+
+    assertThat(failures(RULES)).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void soIsADeadline() {
+    emit(0, 1, "a", "open");
+    emit(10_001, 5, "b", "test", Long.MAX_VALUE);
+
+    assertThat(failures(RULES)).containsExactly("suspect 10000");
+  }
+
+  @Test
+  void soAreLaterFailuresIfItOverflowsOnlyInAnotherOrder() {
+    emit(0, 1, "a", "open");
+    emit(1000, 5, "a", "shut");
+    emit(1001, 5, "b", "test", Long.MAX_VALUE);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(RULES)).containsExactly("suspect 2000");
+  }
+
+  @Test
+  void aFailureThatIsKnownToHaveComeFirstStands() {
+    emit(0, 1, "a", "open");
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "a", "test", Long.MAX_VALUE);
+
+    assertThat(failures(RULES)).containsExactly("violation 1000");
+  }
+
+  @Test
+  void anyNumberThatDoNotOverflowMayRace() {
+    emit(0, 1, "a", "open");
+    for (int i = 0; i < 100; i++) {
+      emit(1000, 5, "b" + i, "test", i);
+    }
+    emit(1001, 5, "c", "use");
+    emit(2000, 5, "c", "shut");
+
+    assertThat(failures(RULES)).containsExactly("violation 1001");
+  }
+}
