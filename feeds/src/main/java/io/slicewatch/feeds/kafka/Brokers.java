@@ -1,15 +1,19 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.slicewatch.feeds.RareWarning;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -46,6 +50,11 @@ final class Brokers implements AutoCloseable {
    * @param copies by partition
    */
   record Topic(String name, Uuid id, List<Copies> copies) {
+    static Topic of(TopicDescription found) {
+      return new Topic(
+          found.name(), found.topicId(), found.partitions().stream().map(Copies::of).toList());
+    }
+
     int partitions() {
       return copies.size();
     }
@@ -91,6 +100,9 @@ final class Brokers implements AutoCloseable {
   record Policy(boolean isCompacted, int leastInSync) {
     static final Policy DEFAULT = new Policy(false, 1);
 
+    /** For a topic whose settings cannot be read, and which may need every replica. */
+    static final Policy UNKNOWN = new Policy(false, Integer.MAX_VALUE);
+
     boolean takesWrites(Copies copies) {
       return 1 + copies.followers.size() >= Math.min(leastInSync, copies.count);
     }
@@ -110,23 +122,58 @@ final class Brokers implements AutoCloseable {
   /** Under the second that {@link Progress} takes for an outage. */
   private static final int PING_MS = 700;
 
+  /** Several times this is under that second too. */
+  private static final Executor SOON = CompletableFuture.delayedExecutor(150, MILLISECONDS);
+
   private final Admin admin;
+
+  /**
+   * Kafka's client sends a question that any broker can answer to an idle one, which a frozen one
+   * always is. On a client that asks nothing else, the one that answered last is idle too.
+   */
+  private final Admin describer;
+
+  private final RareWarning lacksRight = new RareWarning(LOG);
 
   Brokers(Map<String, String> client) {
     Map<String, Object> settings = new HashMap<>(client);
     // The user's timeouts are the consumer's. A look that takes long says nothing.
     settings.put("request.timeout.ms", "5000");
     settings.put("default.api.timeout.ms", "15000");
+    // A broker that Kafka has given up on is soon asked no more.
+    settings.put("metadata.max.age.ms", "5000");
     admin = Admin.create(settings);
+    describer = Admin.create(settings);
   }
 
   CompletableFuture<Topic> describe(String topic) {
-    return of(admin.describeTopics(List.of(topic)).allTopicNames())
-        .thenApply(all -> {
-          TopicDescription found = all.values().iterator().next();
-          return new Topic(
-              topic, found.topicId(), found.partitions().stream().map(Copies::of).toList());
-        });
+    return requireNonNull(describe(Set.of(topic)).get(topic));
+  }
+
+  /** Asks for topics together. Each has its own answer. */
+  Map<String, CompletableFuture<Topic>> describe(Set<String> topics) {
+    Map<String, CompletableFuture<Topic>> answers =
+        topics.stream().collect(Collectors.toMap(each -> each, _ -> new CompletableFuture<>()));
+    askUntilAnswered(answers);
+    return answers;
+  }
+
+  /** The client cannot be told whom to ask, but it picks no broker that owes it an answer. */
+  private void askUntilAnswered(Map<String, CompletableFuture<Topic>> answers) {
+    if (answers.values().stream().allMatch(CompletableFuture::isDone)) {
+      return;
+    }
+    describer.describeTopics(answers.keySet()).topicNameValues().forEach((name, asked) -> {
+      CompletableFuture<Topic> answer = requireNonNull(answers.get(name));
+      var _ =
+          asked.whenComplete((found, failure) -> {
+            var _ =
+                failure == null
+                    ? answer.complete(Topic.of(found))
+                    : answer.completeExceptionally(failure);
+          });
+    });
+    SOON.execute(() -> askUntilAnswered(answers));
   }
 
   /** Whether a broker answers promptly. That takes no rights, and every version can be asked. */
@@ -152,8 +199,11 @@ final class Brokers implements AutoCloseable {
       if (!(e.getCause() instanceof AuthorizationException)) {
         throw e;
       }
-      LOG.warn("may not read the settings of {}, and takes them to be Kafka's defaults", topic);
-      return Policy.DEFAULT;
+      lacksRight.warn(
+          "without DescribeConfigs on "
+              + topic
+              + ", rules wait whenever one of its replicas is out of sync, and compaction is not seen");
+      return Policy.UNKNOWN;
     }
   }
 
@@ -240,5 +290,6 @@ final class Brokers implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+    describer.close(Duration.ZERO);
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -328,11 +329,14 @@ public final class KafkaRelay {
     }
     long askedNs = nowNs();
     Map<String, CompletableFuture<Brokers.Topic>> topics = new HashMap<>();
+    brokers
+        .describe(due.stream().map(TopicPartition::topic).collect(Collectors.toSet()))
+        .forEach((name, asked) -> topics.put(name, registered(asked)));
     Map<Integer, CompletableFuture<Boolean>> pings = new ConcurrentHashMap<>();
     brokers
         .ends(due, due.stream().filter(id -> opened(id).topic().isReplicated()).toList())
         .forEach((id, end) -> {
-          CompletableFuture<Brokers.Topic> topic = topics.computeIfAbsent(id.topic(), this::lookAt);
+          CompletableFuture<Brokers.Topic> topic = requireNonNull(topics.get(id.topic()));
           CompletableFuture<Brokers.End> checked =
               topic.thenCompose(found -> withFollowers(end, found.copiesOf(id), pings));
           entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic);
@@ -356,9 +360,8 @@ public final class KafkaRelay {
   }
 
   /** No partition may promise while its topic has another that the cluster does not wait for. */
-  private CompletableFuture<Brokers.Topic> lookAt(String name) {
-    return brokers
-        .describe(name)
+  private CompletableFuture<Brokers.Topic> registered(CompletableFuture<Brokers.Topic> asked) {
+    return asked
         .thenApplyAsync(
             topic -> {
               if (!starts.isRegistered(topic)) {
