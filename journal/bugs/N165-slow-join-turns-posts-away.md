@@ -1,6 +1,6 @@
 # N165: a node that needs over 3 s to join turns posts away, and their retries are blamed
 
-State: open
+State: fixed
 
 **Found by** a model that tried to break the [fix of V8](V8-slow-posts.md) on busy cores. baf7057 has it too.
 
@@ -9,6 +9,12 @@ State: open
 **Cause.** No lane waits for such a node, and nothing later says when it turned posts away. I had called that the same as reaching no node, but this node knows whom it kept and since when.
 Keeping the post for 3 s first can even make a retry late that would have been in time.
 
-**What to try.** Once it is ready, the node reports the arrival of the oldest post that it turned away, and lanes log a gap from then, which withdraws. Its keys are not known, so it must not be narrowed.
+**Fix.** The port notes when the first post without times arrived that it kept during its start and then turned away. The node reports that for a minute. A lane whose frontier has passed that moment, outside any gap,
+logs a `delayed` gap from then, which withdraws. Its keys are not known, so it is never narrowed.
 
-**Test.** `JoiningNodeTest.aPostThatItTurnedAwayBeforeThenIsInAGap`, marked as expected to fail.
+A lane that was waiting for the node logs nothing. Otherwise every restart of a whole cluster would have put all keys in doubt, which is [V21](V21-delayed-gap-blinds-every-key.md) again.
+A post that a node refuses at once is not counted either: its client can turn to another, as from a closed port.
+
+**Tests.** `JoiningNodeTest.aPostThatItTurnedAwayBeforeThenIsInAGap`, which failed before, and `butNotIfTheLaneWasWaitingForIt`. `ArrivalsTest.aStartingNodeTellsSinceWhenItKeptAPostThatItTurnedAway` has the real port.
+
+**Cost.** Such a join is a gap of some seconds for every type that is posted without times. A lane that fails over within that minute logs the gap again.

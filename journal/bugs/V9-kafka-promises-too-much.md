@@ -10,6 +10,7 @@ State: partly fixed
 | The same, while an older record had the greatest timestamp, even a deleted one | The leader names that record, and so looks idle | Each look also asks every follower in sync for its features, which takes no rights and works on any version. Without an answer in 0.7 s it promises nothing |
 | The same, on a partition that had been idle for 45 s | The limit on how long records can be hidden counted from the last record | It counts from the last look that hid nothing |
 | Too few replicas were in sync | Producers were turned away, and the partition looked idle | The look compares the replicas in sync with `min.insync.replicas` |
+| The same, and the command lacked `DescribeConfigs` | It took the setting to be 1 | It takes it to be every replica |
 | A leader's host vanished | Producers wait 30 s for it, and got 5 s. One that was idle starts that wait with its next record, for up to 5 minutes | If the epoch has changed, promises lag by 35 s for that long |
 | The same, on a quiet partition | The promise stood still for longer than the source wait, so the records that it waited for were late | It moves by 1 ns a look |
 | A partition was added | The others promised on for 5 s | No look counts until all partitions are registered |
@@ -25,9 +26,9 @@ The admin client cannot ask for a leader's true end without rights on the whole 
 **Tests.** `ProgressTest`, `RelayedEventsTest`, and two cases of `KafkaFaultsTest` with two real brokers, which take 45 s each. Both gave a false violation without their fixes. The reviewer's cases pass on real brokers.
 
 **Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes, which gives up their promised promptness for that long. A partition with too few replicas promises nothing, even if its
-producers do not ask for all. An added partition that is written to at once is a short gap.
+producers do not ask for all. Without `DescribeConfigs`, that goes for any partition with a replica out of sync. An added partition that is written to at once is a short gap.
 
 **Left.** A record that is held up where no broker shows it breaks `--max-delay`. The violation that it would have averted is reported, and withdrawn when it comes. No test shows that. That goes for a producer that is cut off, or has longer timeouts than Kafka's defaults, and for a follower that answers the command
-but not its leader, while an older record has the greatest timestamp. `min.insync.replicas` is read when a command takes a partition, if it has `DescribeConfigs`. Without that right, too few replicas go unseen.
+but not its leader, while an older record has the greatest timestamp.
 
 A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.

@@ -144,8 +144,7 @@ public final class Node {
     Arrivals arrivals =
         new Arrivals(
             port.greetings(),
-            (untilNs, turnedAway) ->
-                runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
+            swept -> runtime.tell(PostDesk.address(self.id()), swept));
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),

@@ -96,8 +96,21 @@ public final class PostDesk implements Actor {
    * never told so has no port, and gets each post as it arrives.
    *
    * @param turnedAway whether the port has lately told a post to come back later
+   * @param kept the same every time, once the start is over
    */
-  public record Swept(long untilNs, boolean turnedAway) implements Message {}
+  public record Swept(long untilNs, boolean turnedAway, @Nullable Kept kept) implements Message {}
+
+  /**
+   * From the arrival of the first to the refusal of the last post without times that a starting
+   * node kept in vain. No lane may have been waiting for that node.
+   */
+  public record Kept(long fromNs, long untilNs) {
+    /** Adds another post. */
+    public static Kept with(@Nullable Kept others, long arrivedNs, long refusedNs) {
+      return new Kept(
+          others == null || arrivedNs - others.fromNs < 0 ? arrivedNs : others.fromNs, refusedNs);
+    }
+  }
 
   /** A lane's question, which a {@link Report} answers. */
   public record Ask() implements LaneMessage {}
@@ -110,8 +123,19 @@ public final class PostDesk implements Actor {
    * @param errorNs how wrong its clock may be
    * @param postedNs when it last had a post without times, or 0
    */
-  public record Report(long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs)
-      implements LaneMessage {}
+  public record Report(
+      long bootId,
+      long doneNs,
+      long turnedAwayNs,
+      long errorNs,
+      long postedNs,
+      @Nullable Kept kept)
+      implements LaneMessage {
+    /** That of a node which turned no post away as it started. */
+    public Report(long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs) {
+      this(bootId, doneNs, turnedAwayNs, errorNs, postedNs, null);
+    }
+  }
 
   /** How long a post waits for its lane. */
   public static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -126,6 +150,10 @@ public final class PostDesk implements Actor {
   private static final long RESEND_NS_PER_BYTE = 500;
 
   private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
+
+  /** Each new primary that hears of kept posts makes their gap again, so they are soon dropped. */
+  private static final long REPORT_KEPT_NS = Duration.ofMinutes(1).toNanos();
+
   private static final int MAX_SPARE_LOANS = 1000;
 
   /** A post on its way to its lane, with the desk's number for it. */
@@ -190,6 +218,7 @@ public final class PostDesk implements Actor {
   private long turnedAwayNs;
   private long postedNs;
   private @Nullable Swept swept;
+  private @Nullable Kept kept;
 
   public PostDesk(Context context, NodeServices services, ClusterMap map) {
     this.context = context;
@@ -215,13 +244,20 @@ public final class PostDesk implements Actor {
       case Submit submit -> submit(from, submit);
       case Return answer -> answered(answer);
       case Ask _ -> context.send(from, report());
-      case Swept newer -> {
-        swept = newer;
-        turnedAwayNs = newer.turnedAway() ? clock.nowNs() : turnedAwayNs;
-      }
+      case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
+  }
+
+  private void swept(Swept newer) {
+    if (newer.kept() instanceof Kept posts && (swept == null || !posts.equals(swept.kept()))) {
+      long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs);
+      kept = new Kept(earliestAt(posts.fromNs) - clock.errorNs(), untilNs);
+      context.schedule(REPORT_KEPT_NS, () -> kept = null);
+    }
+    swept = newer;
+    turnedAwayNs = newer.turnedAway() ? clock.nowNs() : turnedAwayNs;
   }
 
   private void submit(Address caller, Submit submit) {
@@ -244,8 +280,8 @@ public final class PostDesk implements Actor {
     postedNs = timedByArrival ? clock.nowNs() : postedNs;
     Post post = submit.post();
     if (first.numbering() != Post.Numbering.CLIENT) {
-      Post.Loan kept = before == null ? null : before.forward.post().loan();
-      Post.Loan loan = kept != null ? kept : borrow(arrival.earliestNs());
+      Post.Loan had = before == null ? null : before.forward.post().loan();
+      Post.Loan loan = had != null ? had : borrow(arrival.earliestNs());
       post = post.with(loan);
       if (first.numbering() == Post.Numbering.NODE) {
         parts =
@@ -414,6 +450,6 @@ public final class PostDesk implements Actor {
         Stream.concat(open.values().stream(), rereading.values().stream())
             .mapToLong(post -> post.earliestNs)
             .reduce(doneNs, Math::min);
-    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs, postedNs);
+    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs, postedNs, kept);
   }
 }

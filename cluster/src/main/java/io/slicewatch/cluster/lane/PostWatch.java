@@ -210,9 +210,32 @@ final class PostWatch {
     if (before != null && before.report.bootId() != report.bootId()) {
       postsMayBeLost();
     }
+    if (report.kept() instanceof PostDesk.Kept kept
+        && (before == null || !kept.equals(before.report.kept()))) {
+      passedOver(kept);
+    }
     boolean isNews = before == null || report.turnedAwayNs() != before.report.turnedAwayNs();
     if (isNews && nowNs - report.turnedAwayNs() < LONGEST_RETRY_NS) {
       keptOut(before == null || before.report.doneNs() == 0 ? nowNs : before.report.doneNs());
+    }
+  }
+
+  /**
+   * A node that nobody waited for has turned posts away. Their retries may have been stamped
+   * already, and nobody knows their keys.
+   */
+  private void passedOver(PostDesk.Kept kept) {
+    LaneFrontier frontier = draft.state().frontier();
+    long untilNs = Math.min(clock.nowNs(), kept.untilNs() + LONGEST_RETRY_NS);
+    List<String> types =
+        postedTypes().stream()
+            .filter(type -> frontier.ofType(type) >= kept.fromNs())
+            .filter(type ->
+                gapStartNs(type) > kept.fromNs()
+                    || gapEndNs(type) < Math.min(untilNs, frontier.ofType(type)))
+            .toList();
+    if (!types.isEmpty()) {
+      gaps.delayedUnseen(types, kept.fromNs(), untilNs);
     }
   }
 

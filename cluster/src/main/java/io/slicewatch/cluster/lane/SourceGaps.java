@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -158,13 +159,19 @@ final class SourceGaps {
 
   /** Records a stretch in which posts may have been delayed. It can be narrowed if it has an ID. */
   void delayed(List<String> types, long fromNs, long untilNs) {
+    delayedUnseen(types, fromNs, untilNs)
+        .ifPresent(id -> draft.note(new Note.Delay(List.of(id), List.of(), null)));
+  }
+
+  /** The same, for posts whose keys will never be known. Gives the ID of a gap of its own. */
+  OptionalLong delayedUnseen(List<String> types, long fromNs, long untilNs) {
     if (isOneOfMany()) {
       pool.add(new Gap(0, Posts.HOST, types, fromNs, Gap.Reason.DELAYED), untilNs, 0);
-    } else {
-      Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
-      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
-      draft.note(new Note.Delay(List.of(gap.id()), List.of(), null));
+      return OptionalLong.empty();
     }
+    Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
+    draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+    return OptionalLong.of(gap.id());
   }
 
   /** Tells the keys of those stretches, which are over. */

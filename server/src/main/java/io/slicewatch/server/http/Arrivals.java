@@ -7,10 +7,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.net.Greetings;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -47,6 +49,7 @@ public final class Arrivals {
     private final Channel channel;
     private boolean isNew = true;
     private boolean hasBegun;
+    private boolean isAwaited;
     private long beganNs;
 
     /** Bytes that are read next came after this, as far as the connection itself shows. */
@@ -101,6 +104,7 @@ public final class Arrivals {
 
     /** Its head has been read. Only a post whose events the cluster stamps is waited for now. */
     void admit(boolean isAwaited) {
+      this.isAwaited = isAwaited;
       if (!isAwaited) {
         incoming.remove(this);
       }
@@ -125,12 +129,7 @@ public final class Arrivals {
 
   /** Hears, every tick, how far the port has got. */
   public interface Listener {
-    /**
-     * Every post that reached the node before {@code untilNs} has been passed on or answered.
-     *
-     * @param turnedAway whether one was lately told to come back later
-     */
-    void swept(long untilNs, boolean turnedAway);
+    void swept(PostDesk.Swept swept);
   }
 
   /** When one post arrived. Any thread may use it. */
@@ -139,11 +138,13 @@ public final class Arrivals {
     private final long wholeNs;
     private final long readNs;
     private final long backlogEndNs;
+    private final boolean isAwaited;
     private volatile boolean passedOn;
 
-    private Arrival(long earliestNs, long wholeNs, long readNs, long backlogEndNs) {
-      this.wholeNs = wholeNs;
-      this.earliestNs = earliestNs;
+    private Arrival(Incoming post, long readNs, long backlogEndNs) {
+      this.wholeNs = post.chunkNs;
+      this.earliestNs = post.beganNs;
+      this.isAwaited = post.isAwaited;
       this.readNs = readNs;
       this.backlogEndNs = backlogEndNs;
     }
@@ -186,6 +187,8 @@ public final class Arrivals {
   private long backlogEndNs = tickNs;
   private long kernelTickMs = 10;
   private long turnedAwayUntilNs = tickNs;
+  private final long startingUntilNs = tickNs + PostDesk.START_PATIENCE.toNanos();
+  private PostDesk.@Nullable Kept kept;
 
   public Arrivals(Greetings greetings, Listener listener) {
     this.greetings = greetings;
@@ -209,7 +212,7 @@ public final class Arrivals {
   Arrival read(Incoming post) {
     long nowNs = System.nanoTime();
     noticeStall(nowNs);
-    Arrival arrival = new Arrival(post.beganNs, post.chunkNs, nowNs, backlogEndNs);
+    Arrival arrival = new Arrival(post, nowNs, backlogEndNs);
     unanswered.add(arrival);
     return arrival;
   }
@@ -234,6 +237,9 @@ public final class Arrivals {
     unanswered.remove(arrival);
     if (!arrival.passedOn && (status == 429 || status == 503)) {
       turnedAwayUntilNs = System.nanoTime() + TURNED_AWAY_NS;
+      if (arrival.isAwaited && arrival.earliestNs - startingUntilNs < 0) {
+        kept = PostDesk.Kept.with(kept, arrival.earliestNs, System.nanoTime());
+      }
     }
   }
 
@@ -283,6 +289,6 @@ public final class Arrivals {
       untilNs =
           !arrival.passedOn && arrival.earliestNs - untilNs < 0 ? arrival.earliestNs : untilNs;
     }
-    listener.swept(untilNs, nowNs - turnedAwayUntilNs < 0);
+    listener.swept(new PostDesk.Swept(untilNs, nowNs - turnedAwayUntilNs < 0, kept));
   }
 }

@@ -10,6 +10,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpBudget;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
@@ -73,11 +74,32 @@ class ArrivalsTest {
   }
 
   @Test
-  void orWaitedToBeAcceptedWhileTheLoopTicked() throws Exception {
+  void aStartingNodeTellsSinceWhenItKeptAPostThatItTurnedAway() throws Exception {
+    Port port = TestNode.open(0);
+    try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number())) {
+      send(client, POST);
+      long beganNs = pauseFromTheMiddle();
+      Route events =
+          new Route("POST", "/v1/events", null, 100, _ -> {
+            throw HttpFailure.unavailable("this node is not ready");
+          });
+
+      try (TestNode node = new TestNode(folder, 1, 0, port, null, List.of(events))) {
+        while (!node.hasTurnedAway) {
+          LockSupport.parkNanos(PAUSE_NS / 10);
+        }
+
+        assertThat(node.kept).isNotNull().matches(kept -> kept.fromNs() - beganNs < 0);
+      }
+    }
+  }
+
+  @Test
+  void aPostIsDatedFromBeforeItWasAcceptedWhileTheLoopTicked() throws Exception {
     try (Port port = TestNode.open(0);
         Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number());
         TestNode other = start(null)) {
-      Arrivals ticking = new Arrivals(port.greetings(), (_, _) -> {});
+      Arrivals ticking = new Arrivals(port.greetings(), _ -> {});
       Route events = new Route("POST", "/v1/events", null, 100, this::take);
       HttpService http =
           new HttpService(

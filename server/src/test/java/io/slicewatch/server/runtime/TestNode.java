@@ -2,6 +2,7 @@ package io.slicewatch.server.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -42,6 +43,7 @@ final class TestNode implements AutoCloseable {
   volatile long sweptNs = System.nanoTime();
 
   volatile boolean hasTurnedAway;
+  volatile PostDesk.@Nullable Kept kept;
 
   private final FileDisk disk;
 
@@ -75,11 +77,12 @@ final class TestNode implements AutoCloseable {
     Arrivals arrivals =
         new Arrivals(
             port.greetings(),
-            (untilNs, turnedAway) -> {
-              if (turnedAway) {
+            swept -> {
+              kept = swept.kept();
+              if (swept.turnedAway()) {
                 hasTurnedAway = true;
               }
-              sweptNs = untilNs;
+              sweptNs = swept.untilNs();
             });
     HttpService http =
         new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals);

@@ -11,6 +11,7 @@ import io.slicewatch.simulator.world.Host;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for the HTTP port of one node's process. Posts wait in it while the process is paused, and
@@ -31,6 +32,7 @@ public final class Port {
   private final Queue<Waiting> socket = new ArrayDeque<>();
   private final long startedNs;
   private boolean turnedAway;
+  private PostDesk.@Nullable Kept kept;
 
   Port(Host host, Operator operator) {
     this.host = host;
@@ -56,6 +58,10 @@ public final class Port {
     for (Waiting next = socket.poll(); next != null; next = socket.poll()) {
       if (host.actor(desk) == null) {
         turnedAway = true;
+        if (next.post.parts().getFirst().ownTimes() == null
+            && next.arrivedNs - startedNs < PostDesk.START_PATIENCE.toNanos()) {
+          kept = PostDesk.Kept.with(kept, next.arrivedNs - 1, host.monotonicNs());
+        }
         next.listener.accept(new Unavailable());
       } else {
         operator.ask(
@@ -69,7 +75,7 @@ public final class Port {
   private void keepSweeping() {
     read();
     if (host.actor(desk) != null) {
-      context.send(desk, new PostDesk.Swept(host.monotonicNs(), turnedAway));
+      context.send(desk, new PostDesk.Swept(host.monotonicNs(), turnedAway, kept));
       turnedAway = false;
     }
     host.schedule(SWEEP_EVERY_NS, this::keepSweeping);

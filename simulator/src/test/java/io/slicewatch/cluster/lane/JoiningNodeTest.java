@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,6 @@ class JoiningNodeTest {
   }
 
   @Test
-  @KnownBug("N165")
   void aPostThatItTurnedAwayBeforeThenIsInAGap() {
     rig.tell(new Post.Expect(Set.of("tick")));
     rig.join(JOINING);
@@ -39,12 +37,31 @@ class JoiningNodeTest {
 
     rig.join(JOINING.withBoot(1));
     reportFor(300);
-    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), turnedAwayNs, 0, 0));
+    report(new PostDesk.Kept(turnedAwayNs, turnedAwayNs));
     reportFor(300);
 
     assertThat(rig.notices)
         .anyMatch(notice ->
             notice instanceof GapNotice.Stretch stretch && stretch.gap().fromNs() <= turnedAwayNs);
+  }
+
+  @Test
+  void butNotIfTheLaneWasWaitingForIt() {
+    rig.tell(new Post.Expect(Set.of("tick")));
+    reportFor(1000);
+    rig.join(JOINING.withBoot(1));
+    reportFor(300);
+    long arrivedNs = rig.nowNs();
+    reportFor(3000);
+
+    report(new PostDesk.Kept(arrivedNs, rig.nowNs()));
+    reportFor(300);
+
+    assertThat(rig.notices).isEmpty();
+  }
+
+  private void report(PostDesk.Kept kept) {
+    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), kept.untilNs(), 0, 0, kept));
   }
 
   private void reportFor(int ms) {
