@@ -36,7 +36,10 @@ in the first test. It is now taken back as soon as the caller has it.
 **Cost.** One more volatile read in `emit`. The close now follows the application's hooks. A hook that ends in `Runtime.halt` leaves the source to an
 adopter, as a kill does. See [N52](N52-exit-hook.md), and N50 and N56, which this fix caused.
 
-**Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. `LaggingBridgeTest` has a case for it that is expected to fail.
+A bridge's second source first closed after 1 s, since nobody made its promises. So *every* event of an undeclared type was late, and each gave a false violation that was then withdrawn. That source now stays open, and promises
+what the bridge does. `LaggingBridgeTest.laterCapturesAreWaitedFor` had 13 violations before. `StrayEventsTest`'s case demanded the close after 1 s, and now demands the promises and a close with the bridge.
+
+**Left.** The first events of a type that a lagging bridge never declared, for as long as it lags, can still give a violation that is then withdrawn. `LaggingBridgeTest` has a case for it that is expected to fail.
 
 Part of this no design can mend. If the bridge relays the capture only after the hold's violation is due, the run is the same up to then as one with no capture, and a violation that an overdue source cannot change must come on time.
 A model that checked this agreed, and noted that the test is not that case: its two events come in one instant. That part could be mended, by placing a late event by each rule's progress, or by having the emitter

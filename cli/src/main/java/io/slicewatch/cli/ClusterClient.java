@@ -311,6 +311,10 @@ final class ClusterClient {
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
+      if (login == null) {
+        // Otherwise the JDK sends it again if the connection breaks, to whoever listens by then.
+        connection.setFixedLengthStreamingMode(body.length);
+      }
     }
     connection.connect();
     Runnable onSuccess;

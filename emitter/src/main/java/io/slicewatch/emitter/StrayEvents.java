@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Reports the events that an emitter cannot take at all, because it did not declare their type or
@@ -15,20 +16,21 @@ import java.util.function.Function;
 final class StrayEvents {
   private static final int MOST_TYPES = 256;
 
-  /**
-   * Once the emitter is closed, a second source stays open this long for further strays. So does
-   * one with own times, which has nobody to make its promises.
-   */
+  /** Once the emitter is closed, a second source stays open this long for further strays. */
   private static final long LINGER_NS = 1_000_000_000;
 
+  private static final long PROMISE_EVERY_NS = 100_000_000;
+
   private final Platform platform;
+  private final LongSupplier promisedNs;
   private final Function<EventType, Emitter> opener;
   private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
   private final AtomicLong count = new AtomicLong();
-  private boolean closed;
+  private volatile boolean closed;
 
-  StrayEvents(Platform platform, Function<EventType, Emitter> opener) {
+  StrayEvents(Platform platform, LongSupplier promisedNs, Function<EventType, Emitter> opener) {
     this.platform = platform;
+    this.promisedNs = promisedNs;
     this.opener = opener;
   }
 
@@ -43,11 +45,21 @@ final class StrayEvents {
       Emitter opened = opener.apply(type);
       sources.put(type, opened);
       opened.recorder().dropStray(event);
-      if (closed || opened.hasOwnTimes()) {
+      if (closed) {
         platform.execute(() -> platform.schedule(LINGER_NS, () -> closeQuietly(opened)));
+      } else if (opened.hasOwnTimes()) {
+        platform.execute(() -> passPromisesOn(opened));
       }
     } catch (RuntimeException noSpool) {
       platform.warn("could not report an event that an emitter cannot take: " + noSpool);
+    }
+  }
+
+  /** A bridge is likely to relay the type again, so rules wait for it as if it had declared that. */
+  private void passPromisesOn(Emitter source) {
+    if (!closed) {
+      source.promise(promisedNs.getAsLong());
+      platform.schedule(PROMISE_EVERY_NS, () -> passPromisesOn(source));
     }
   }
 

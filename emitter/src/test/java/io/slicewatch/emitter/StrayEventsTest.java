@@ -14,7 +14,7 @@ class StrayEventsTest {
   private final VirtualHost host = new VirtualHost(1);
 
   @Test
-  void aBridgesStrayIsAGapAtItsOwnTimeOfASourceThatNeedsNoPromises() {
+  void aBridgesStrayIsAGapAtItsOwnTimeOfASourceThatPromisesAndClosesWithTheBridge() {
     Emitter bridge = host.connect(Holds.source().ownTimes());
     long happenedNs = host.trueTimeNs();
     host.run(6000);
@@ -25,6 +25,14 @@ class StrayEventsTest {
     FakeLane.Source second = host.lane.sources().get(1);
     assertThat(second.texts()).containsExactly("MALFORMED k");
     assertThat(second.records.get(0).timeNs()).isEqualTo(happenedNs);
+    assertThat(second.promiseNs).isLessThanOrEqualTo(happenedNs);
+
+    bridge.promise(happenedNs + 5_000_000_000L);
+    host.run(1200);
+    assertThat(second.promiseNs).isEqualTo(host.lane.sources().get(0).promiseNs);
+
+    CompletableFuture<?> unused = bridge.closeAsync();
+    host.run(100);
     assertThat(second.ending).isEqualTo(Request.Ending.CLEAN);
   }
 

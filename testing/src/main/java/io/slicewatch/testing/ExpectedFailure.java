@@ -13,7 +13,7 @@ final class ExpectedFailure implements InvocationInterceptor {
   public void interceptTestMethod(
       Invocation<@Nullable Void> test,
       ReflectiveInvocationContext<Method> call,
-      ExtensionContext context) {
+      ExtensionContext context) throws Throwable {
     expect(test, call.getExecutable());
   }
 
@@ -21,17 +21,18 @@ final class ExpectedFailure implements InvocationInterceptor {
   public void interceptTestTemplateMethod(
       Invocation<@Nullable Void> test,
       ReflectiveInvocationContext<Method> call,
-      ExtensionContext context) {
+      ExtensionContext context) throws Throwable {
     expect(test, call.getExecutable());
   }
 
-  static void expect(Invocation<@Nullable Void> test, Method method) {
+  static void expect(Invocation<@Nullable Void> test, Method method) throws Throwable {
     KnownBug bug = method.getAnnotation(KnownBug.class);
     try {
       test.proceed();
-    } catch (TestAbortedException notRun) {
-      throw notRun;
     } catch (Throwable failure) {
+      if (!bug.failure().isInstance(failure)) {
+        throw failure;
+      }
       throw new TestAbortedException("known bug " + bug.value() + ": " + failure, failure);
     }
     if (bug.always()) {

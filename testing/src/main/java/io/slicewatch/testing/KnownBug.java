@@ -21,4 +21,7 @@ public @interface KnownBug {
 
   /** False where the bug shows only with some timings, so that a pass proves nothing. */
   boolean always() default true;
+
+  /** What the bug throws. Anything else is another fault, and fails the build. */
+  Class<? extends Throwable> failure() default AssertionError.class;
 }

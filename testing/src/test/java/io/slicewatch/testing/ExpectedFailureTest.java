@@ -30,6 +30,18 @@ class ExpectedFailureTest {
   }
 
   @Test
+  void aCrashIsNotTheKnownBug() throws NoSuchMethodException {
+    Method method = Marked.class.getMethod("sometimes");
+    assertThatThrownBy(() ->
+            ExpectedFailure.expect(
+                () -> {
+                  throw new IllegalStateException();
+                },
+                method))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
   void aPassFailsUnlessTheBugDependsOnTiming() throws NoSuchMethodException {
     Method always = Marked.class.getMethod("always");
     Method sometimes = Marked.class.getMethod("sometimes");

@@ -220,6 +220,11 @@ public final class SourceClock {
     raise(ownPromiseNs, Math.min(timeNs, Records.MAX_ORIGIN_NS - 1));
   }
 
+  /** Returns a time that the caller's later events are after, by its word or by their order. */
+  public long ownFloorNs() {
+    return Math.max(ownPromiseNs.get(), aheadNs.get() - 1 - Protocol.MAX_ERROR_NS);
+  }
+
   long ownPromiseNs() {
     return ownPromiseNs.get();
   }
