@@ -15,6 +15,6 @@ logs a `delayed` gap from then, which withdraws. Its keys are not known, so it i
 A lane that was waiting for the node logs nothing. Otherwise every restart of a whole cluster would have put all keys in doubt, which is [V21](V21-delayed-gap-blinds-every-key.md) again.
 A post that a node refuses at once is not counted either: its client can turn to another, as from a closed port.
 
-**Tests.** `JoiningNodeTest.aPostThatItTurnedAwayBeforeThenIsInAGap`, which failed before, and `butNotIfTheLaneWasWaitingForIt`. `ArrivalsTest.aStartingNodeTellsSinceWhenItKeptAPostThatItTurnedAway` has the real port.
+**Tests.** `JoiningNodeTest.aPostThatItTurnedAwayBeforeThenIsInAGap`, which failed before, and `butNotIfTheLaneWasWaitingForIt`. `ArrivalsTest.aStartingNodeTellsSinceWhenItKeptAPostThatItTurnedAway` has the real port. In the tester's script, 43 violations were reported while the node was still joining, and all were withdrawn.
 
 **Cost.** Such a join is a gap of some seconds for every type that is posted without times. A lane that fails over within that minute logs the gap again.
