@@ -34,7 +34,9 @@ record SourcePlan(
     SourceInfo info = describe();
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
     Session session = sender.open(info, layout, sharesConnection, ownErrorNs);
-    StrayEvents strays = new StrayEvents(sender.platform(), session.clock()::ownFloorNs, type -> forStrays(type).open());
+    StrayEvents strays =
+        new StrayEvents(
+            sender.platform(), session.clock()::ownFloorNs, type -> forStrays(type).open());
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
     Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
     if (atExit == AtExit.HOOK) {

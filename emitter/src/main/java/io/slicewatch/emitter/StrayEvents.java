@@ -55,7 +55,9 @@ final class StrayEvents {
     }
   }
 
-  /** A bridge is likely to relay the type again, so rules wait for it as if it had declared that. */
+  /**
+   * A bridge is likely to relay the type again, so rules wait for it as if it had declared that.
+   */
   private void passPromisesOn(Emitter source) {
     if (!closed) {
       source.promise(promisedNs.getAsLong());

@@ -142,9 +142,7 @@ public final class Node {
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
-        new Arrivals(
-            port.greetings(),
-            swept -> runtime.tell(PostDesk.address(self.id()), swept));
+        new Arrivals(port.greetings(), swept -> runtime.tell(PostDesk.address(self.id()), swept));
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),

@@ -13,7 +13,8 @@ final class ExpectedFailure implements InvocationInterceptor {
   public void interceptTestMethod(
       Invocation<@Nullable Void> test,
       ReflectiveInvocationContext<Method> call,
-      ExtensionContext context) throws Throwable {
+      ExtensionContext context)
+      throws Throwable {
     expect(test, call.getExecutable());
   }
 
@@ -21,7 +22,8 @@ final class ExpectedFailure implements InvocationInterceptor {
   public void interceptTestTemplateMethod(
       Invocation<@Nullable Void> test,
       ReflectiveInvocationContext<Method> call,
-      ExtensionContext context) throws Throwable {
+      ExtensionContext context)
+      throws Throwable {
     expect(test, call.getExecutable());
   }
 

@@ -124,12 +124,7 @@ public final class PostDesk implements Actor {
    * @param postedNs when it last had a post without times, or 0
    */
   public record Report(
-      long bootId,
-      long doneNs,
-      long turnedAwayNs,
-      long errorNs,
-      long postedNs,
-      @Nullable Kept kept)
+      long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs, @Nullable Kept kept)
       implements LaneMessage {
     /** That of a node which turned no post away as it started. */
     public Report(long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs) {

@@ -163,16 +163,19 @@ final class Brokers implements AutoCloseable {
     if (answers.values().stream().allMatch(CompletableFuture::isDone)) {
       return;
     }
-    describer.describeTopics(answers.keySet()).topicNameValues().forEach((name, asked) -> {
-      CompletableFuture<Topic> answer = requireNonNull(answers.get(name));
-      var _ =
-          asked.whenComplete((found, failure) -> {
-            var _ =
-                failure == null
-                    ? answer.complete(Topic.of(found))
-                    : answer.completeExceptionally(failure);
-          });
-    });
+    describer
+        .describeTopics(answers.keySet())
+        .topicNameValues()
+        .forEach((name, asked) -> {
+          CompletableFuture<Topic> answer = requireNonNull(answers.get(name));
+          var _ =
+              asked.whenComplete((found, failure) -> {
+                var _ =
+                    failure == null
+                        ? answer.complete(Topic.of(found))
+                        : answer.completeExceptionally(failure);
+              });
+        });
     SOON.execute(() -> askUntilAnswered(answers));
   }
 

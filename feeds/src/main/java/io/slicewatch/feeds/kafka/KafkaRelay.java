@@ -361,15 +361,14 @@ public final class KafkaRelay {
 
   /** No partition may promise while its topic has another that the cluster does not wait for. */
   private CompletableFuture<Brokers.Topic> registered(CompletableFuture<Brokers.Topic> asked) {
-    return asked
-        .thenApplyAsync(
-            topic -> {
-              if (!starts.isRegistered(topic)) {
-                starts.register(topic);
-              }
-              return topic;
-            },
-            Thread::startVirtualThread);
+    return asked.thenApplyAsync(
+        topic -> {
+          if (!starts.isRegistered(topic)) {
+            starts.register(topic);
+          }
+          return topic;
+        },
+        Thread::startVirtualThread);
   }
 
   /** Committed offsets are never read. They are for the tools that show a group's lag. */

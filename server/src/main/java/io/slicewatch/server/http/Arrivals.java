@@ -12,8 +12,8 @@ import io.slicewatch.server.net.Greetings;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out when posts of events reached this node, which may be long before it read them.

@@ -80,9 +80,14 @@ class ArrivalsTest {
       send(client, POST);
       long beganNs = pauseFromTheMiddle();
       Route events =
-          new Route("POST", "/v1/events", null, 100, _ -> {
-            throw HttpFailure.unavailable("this node is not ready");
-          });
+          new Route(
+              "POST",
+              "/v1/events",
+              null,
+              100,
+              _ -> {
+                throw HttpFailure.unavailable("this node is not ready");
+              });
 
       try (TestNode node = new TestNode(folder, 1, 0, port, null, List.of(events))) {
         while (!node.hasTurnedAway) {
