@@ -246,7 +246,8 @@ public final class PostDesk implements Actor {
   }
 
   private void swept(Swept newer) {
-    if (newer.kept() instanceof Kept posts && (swept == null || !posts.equals(swept.kept()))) {
+    Kept posts = newer.kept();
+    if (posts != null && (swept == null || !posts.equals(swept.kept()))) {
       long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs);
       kept = new Kept(earliestAt(posts.fromNs) - clock.errorNs(), untilNs);
       context.schedule(REPORT_KEPT_NS, () -> kept = null);

@@ -210,8 +210,8 @@ final class PostWatch {
     if (before != null && before.report.bootId() != report.bootId()) {
       postsMayBeLost();
     }
-    if (report.kept() instanceof PostDesk.Kept kept
-        && (before == null || !kept.equals(before.report.kept()))) {
+    PostDesk.Kept kept = report.kept();
+    if (kept != null && (before == null || !kept.equals(before.report.kept()))) {
       passedOver(kept);
     }
     boolean isNews = before == null || report.turnedAwayNs() != before.report.turnedAwayNs();

@@ -31,6 +31,7 @@ final class Pacing {
   private int failures;
   private int newFailures;
   private int loneFailures;
+  private int allFailures;
 
   Pacing(Backlog backlog) {
     this.backlog = backlog;
@@ -53,6 +54,7 @@ final class Pacing {
       backlog.rejoin();
     }
     failures = 0;
+    allFailures = 0;
     newFailures = 0;
     pause = BETWEEN_NOTIFICATIONS;
   }
@@ -64,8 +66,10 @@ final class Pacing {
     boolean isNew = !backlog.isRetrying();
     boolean isLikeOthers = backlog.holdsRefused() && failure.mayRecurForThisBody();
     boolean mayPassAsItIs = isNew && !isLikeOthers && failures < FAILURES_TO_DIVIDE;
-    if (!wasReached || (mayPassAsItIs && !failure.isRefusal())) {
-      pause = backOff(failures);
+    // If it gave up its turn, the same notification might get every turn that the receiver refuses.
+    boolean keepsTurn = ++allFailures < failure.triesWhileBusy();
+    if (!wasReached || keepsTurn || (mayPassAsItIs && !failure.isRefusal())) {
+      pause = backOff(keepsTurn ? allFailures : failures);
       return false;
     }
     backlog.refused(String.valueOf(failure.getMessage()), failure.blamesContent());

@@ -35,6 +35,18 @@ final class PostFailure extends IOException {
     return isRefusal() || status == 500;
   }
 
+  /**
+   * For how many tries in a row the answer is taken for a limit on calls, whatever they hold. Some
+   * proxies give a 503 for that.
+   */
+  int triesWhileBusy() {
+    return switch (status) {
+      case 429 -> 12;
+      case 503 -> 4;
+      default -> 0;
+    };
+  }
+
   /** Whether it may be the verdicts that the receiver refuses. */
   boolean blamesContent() {
     return status / 100 == 4 && !NOT_ABOUT_CONTENT.contains(status);

@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A courier's turns in virtual time. Three violations are stored every two seconds. */
@@ -86,6 +88,34 @@ class PacingTest {
         });
 
     assertThat(delayNs).hasSize(90);
+  }
+
+  /** New verdicts keep coming, and could take every call that the receiver allows. */
+  @ParameterizedTest
+  @CsvSource({
+    "429,2,8", "429,3,8", "429,4,60", "429,10,8", "429,60,8", "503,2,8", "503,3,60"
+  })
+  void aSlowerOneGetsTheVerdictsOfItsOutageToo(int busy, int everySeconds, int outageSeconds) {
+    run(Integer.MAX_VALUE, outageSeconds, _ -> 503);
+    int before = stored;
+    long[] takenNs = {0};
+
+    run(
+        Integer.MAX_VALUE,
+        outageSeconds + 60 * everySeconds,
+        _ -> {
+          boolean allows = nowNs - takenNs[0] >= everySeconds * SECOND;
+          takenNs[0] = allows ? nowNs : takenNs[0];
+          return allows ? OK : busy;
+        });
+
+    assertThat(delayNs.keySet()).containsAll(IntStream.range(0, before).boxed().toList());
+  }
+
+  @Test
+  @KnownBug("N210")
+  void evenIfItIsVerySlowAndSaysSoWithA503() {
+    aSlowerOneGetsTheVerdictsOfItsOutageToo(503, 10, 8);
   }
 
   private void run(int mostStored, int untilSecond, ToIntFunction<List<Integer>> receiver) {
