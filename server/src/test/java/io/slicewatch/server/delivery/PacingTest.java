@@ -92,9 +92,7 @@ class PacingTest {
 
   /** New verdicts keep coming, and could take every call that the receiver allows. */
   @ParameterizedTest
-  @CsvSource({
-    "429,2,8", "429,3,8", "429,4,60", "429,10,8", "429,60,8", "503,2,8", "503,3,60"
-  })
+  @CsvSource({"429,2,8", "429,3,8", "429,4,60", "429,10,8", "429,60,8", "503,2,8", "503,3,60"})
   void aSlowerOneGetsTheVerdictsOfItsOutageToo(int busy, int everySeconds, int outageSeconds) {
     run(Integer.MAX_VALUE, outageSeconds, _ -> 503);
     int before = stored;
