@@ -142,10 +142,7 @@ public final class Node {
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
-        new Arrivals(
-            port.greetings(),
-            (untilNs, turnedAway) ->
-                runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
+        new Arrivals(port.greetings(), swept -> runtime.tell(PostDesk.address(self.id()), swept));
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
