@@ -6,7 +6,7 @@ State: open
 
 | Seed | What it shows |
 |---|---|
-| 83002657 | A false violation. A failing step races with one whose arithmetic overflows, and which in the true order ends the instance first |
+| 83002657 | A false violation, which was [N230](N230-overflow-in-a-race.md) |
 | 83001170, 83003595, 82003377 | A step is the scout's violation, and a copy also publishes it as a suspect of a source that fell silent or died. It may be the rest of [V23](V23-violation-or-suspect-by-chance.md), whose claim keeps that suspect out of the log |
 | 83000648, 83005225, 83005295, 83006124 | A violation that was held back is not released |
 | 82001541, 83005592 | A withdrawal that the oracle does not allow |

@@ -1,6 +1,6 @@
 # N4: a newcomer's event whose bound reached judged time withdrew nothing
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, testing real processes.
 
@@ -20,4 +20,4 @@ by whether the rule has had events would make verdicts depend on how shards are 
 
 **Cost.** Such an event's bindings are in doubt, as a late one's are, so a true violation of theirs may be a suspect. That is needed: the events that it races with may already be forgotten.
 
-**Left.** The own failure of such an event, if it only reads: [N156](N156-partly-late-reader-fails.md), which has the test.
+The own failure of such an event, if it only reads, was [N156](N156-partly-late-reader-fails.md).

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,17 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(0, 1, "a", "open");
     emit(1000, 5, "a", "shut");
     emit(1001, 5, "b", "test", Long.MAX_VALUE);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(RULES)).containsExactly("suspect 2000");
+  }
+
+  @Test
+  @KnownBug("N230")
+  void alsoIfItTakesAVariableAndAnotherOrder() {
+    emit(0, 1, "a", "open", Long.MAX_VALUE);
+    emit(1000, 5, "a", "shut");
+    emit(1001, 5, "b", "test", 1);
     emit(2000, 5, "a", "use");
 
     assertThat(failures(RULES)).containsExactly("suspect 2000");
