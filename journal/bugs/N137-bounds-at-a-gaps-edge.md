@@ -1,6 +1,6 @@
 # N137: error bounds let gaps spare steps that they could not have touched
 
-State: partly fixed
+State: fixed
 
 **Found by** models: one read the fix of [V4](V4-races-at-the-edges-of-gaps.md), and one ran the simulator's seed 910192.
 
@@ -13,5 +13,7 @@ State: partly fixed
 
 **Cost.** None.
 
-**Left.** For a binding that a gap has touched, or that has no row, a bound still widens gaps at both ends, so a certain violation is a suspect. It errs only towards doubt.
-`GapsInRacesTest.norDoesItForABindingThatTheGapHasTouched` is expected to fail.
+**Bindings that a gap has touched, or that have no row.** For them the failing event's bound still widened every gap at both ends. The replay now widens gaps by the bounds of the steps that it plays. If the
+event is after all of those even at its earliest, its own bound counts only against deadlines, and against gaps that start within it. `GapsInRacesTest.norDoesItForABindingThatTheGapHasTouched` fails without that.
+
+A rule with parent instances, or one that reads the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.

@@ -1,6 +1,6 @@
 # V11: a false violation was never withdrawn
 
-State: partly fixed
+State: fixed
 
 **Found by** models, in reviews of the cluster and the engine, by trying the documented limits, and by testing rule changes and connectors.
 
@@ -22,6 +22,15 @@ State: partly fixed
 
 A version that has stopped has forgotten its gaps. So the late events of a source that it had waited for may withdraw a true violation of it.
 
-**Left.** The evidence does not show a drop whose effect had ended by the failure, nor a gap. If a late event matters only in the history with that drop, the violation stands.
-`WithdrawalTest.aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded` is marked as expected to fail. Neither the row nor the violation remembers the drop by then. Two fixes were
-considered and not built. Finding the drop's own verdict means reading the log from the start of the key's life, for each late event. Distrusting all evidence after any drop on the shard would withdraw true violations.
+## A late event that matters only after a drop or a gap
+
+The evidence does not show a drop whose effect had ended by the failure, nor a gap. If a late event mattered only in the history with that loss, the violation stood.
+
+**Fix.** The shard remembers what the violation cannot (`Sidetracks`): when the rule had any doubt, and the keys of its latest 1,000 drops. Late news says from when a drop of its slice, or a gap, may have led the
+true instance away from the row. For a violation after that, `Aversion` trusts no evidence but the failing step, in any state where that can fail. A late event counts as a drop, so two that avert only together are covered too.
+
+**Not used.** Finding the drop's own verdict means reading the log from the start of the key's life, for each late event. Keeping 4,096 hashes of keys in the snapshot's head made that 98 KB. Keeping every key for a minute added a third to a drop's memory.
+
+**Tests.** `WithdrawalTest.aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded`, `...AfterAGap` and `aDropOfAnotherKeyCountsOnlyOnceItsKeyIsForgotten`, which fail without the fix. They also show that another key's drop, and a later gap, withdraw nothing.
+
+**Cost.** Up to 100 KB for a rule that has had drops. A late event of a time when its rule had a gap, or over 1,000 drops, or drops that are an hour old by then, may withdraw a true violation. Snapshots and late news have more fields.

@@ -19,8 +19,10 @@ out of step for ever with no beat at all, and the binding's own events must be f
 
 **Cost.** In such a rule, every event that can change an instance takes the slow path for one timeout after a gap, and then for as long as a noted binding is busy. Each takes about 100 bytes.
 
-**Left.** A parent that had an event in that first stretch stays in doubt. That is right for as long as it beats, and is kept if it stops, since to know that none of its children went on
-takes a record of each. A binding with a dropped event, a gap from before the upgrade, and a rule in which parents have instances stay in doubt too. A dismissal ends all of these.
-`DoubtLifetimeTest.andWhereTheBeatsHaveLongStopped` is the known bug.
+**Beats that stop.** A parent that had an event in that first stretch stayed in doubt for good. It now has a lull like any binding, and while it is busy each child with an event is noted too. So a child is exact once neither
+has had one for a timeout. One entry for the whole family would have been smaller, but a child's events reach only its own shard, so verdicts would have depended on the cuts.
+`DoubtLifetimeTest.andWhereTheBeatsHaveLongStopped` fails without that. The rule's events take the slow path for as long as such a parent beats.
 
 The two tests of rounding were seen to fail without their fix.
+
+**Left.** These stay in doubt until a dismissal, which errs only towards suspects: a binding with a dropped event, a gap from before the upgrade, a rule in which parents have instances, and one whose events lack keys in two different ways.

@@ -28,6 +28,16 @@ reasoning would still leave late events and gaps that are told late. Withdrawing
 
 **Cost.** 28 bytes for each violation of the scout. While all of a rule's types are overdue, a few more alerts wait for them.
 
-**Left.** Such a step is still a violation if a scout got to it, and otherwise a suspect. Neither is false, but the verdict depends on timing, which is this bug. If the suspect is stored first, the
-violation follows it, as one that was held back does. `SCOUT_AGREES` allows all of that, and fails only on a violation that is followed by its suspect. `ScoutAndClockGapTest.andItIsTheSameWithNoScout` sends
-the same events while both twins are paused, gets a suspect, and is expected to fail.
+## The engine now knows what the scout knows
+
+The claim only hid the suspect. With no scout the step was still a suspect, so its verdict depended on timing.
+
+| Cause | Now | Test |
+|---|---|---|
+| A `clock` or `delayed` gap put every binding in any state | It moves only its own events. If those cannot change the instance, and the failing one is not among them, the failure stands (`Unmoved`). That is the scout's own test | `ScoutAndClockGapTest.andItIsTheSameWithNoScout`, `GapScenariosTest.aWrongClockMovesOnlyItsOwnSourcesEvents` |
+| A gap that started within the bound of an earlier step made the binding anything, whatever its types. Seeds 83003595, 83001170 and 82003377 showed this or the next | Its events are tried before that step | `GapsAndOtherOrdersTest.aGapInAnEventsBoundCountsOnlyIfItsTypesMatterThere` |
+| The engine widens a gap by the bounds of the binding's steps, and the scout did not | The scout does | Those seeds |
+
+`GapScenariosTest.movingEventsThatOnlyReadLeavesLaterStepsExact` demanded a suspect for an event inside a `clock` gap, but gave the gap to another source. It now gives it to the event's own.
+
+**Left.** News that nobody was waiting for, such as a newcomer's late event, can be placed before a step that the scout has reported. The violation is then withdrawn if the news could have averted it, and otherwise the claim keeps the suspect out.

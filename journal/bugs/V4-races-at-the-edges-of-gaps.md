@@ -47,8 +47,17 @@ its end, so old snapshots are read.
 - The scout took a reader that fails within the bound of a deadline to be clear of races, while a gap now held it back (seed 70004369). It leaves those to the rule.
 - Rejected on paper: putting the gap's worlds into the search for races. Its suspects are final, so a gap that proved empty would have released nothing.
 
-**Left.** The narrow cases in `docs/semantics.md`.
+## The last coincidences
 
-- A gap that starts under 3 s after another of its types is not tried before earlier steps. The pieces of a mass loss would give a case to every event near one, just when the node is overloaded.
-- A mark keeps no bound, so an event that only a mark remembers has that of the row and of the failing step. `anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap` is the known bug.
-- Overflows in another order, and stored times with bounds under 4 ms, are as they were. A search of race orders showed the latter once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.
+| Case | Now | Test in `GapsAndOtherOrdersTest` |
+|---|---|---|
+| A mark kept no bound, so a timer that only a marked event had started fired at its stamp | A mark keeps the worst bound of the steps that it stands for, and lasts as much longer as they may race | `anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap` |
+| A gap that started under 3 s after another of its types was not tried before earlier steps | It is, unless an overflow of those types covers the step itself. So the pieces of a mass loss still give no cases, but for steps between two of them | `aGapThatSoonFollowsAnotherMayHaveHeldAnEarlierEventToo` |
+
+Both fail without the fix. From reading: a dropped event, and a failing one whose case is kept, did not allow for a gap that ended within their bounds. They now do.
+
+A start within an event's bound no longer makes its binding anything. If the event has one order, the gap's events are tried before it like any others (`Case.afterEarlier`). That is `aGapInAnEventsBoundCountsOnlyIfItsTypesMatterThere`.
+
+**Cost.** A mark has a few more bytes, and lives a second longer. Those of earlier releases are taken to have 50 ms. During a mass loss, events with bounds take the slow path.
+
+**Left.** Overflows in another order, and stored times with bounds under 4 ms, which need no gap: see `docs/semantics.md`. A search of race orders showed the latter once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.

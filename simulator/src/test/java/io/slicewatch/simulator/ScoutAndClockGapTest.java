@@ -11,7 +11,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,6 @@ class ScoutAndClockGapTest extends ClusterScenario {
 
   /** No scout gets to the step, since the nodes of both twins are paused until the gap is known. */
   @Test
-  @KnownBug("V23")
   void andItIsTheSameWithNoScout() {
     assertTheStepIsAViolation(true);
   }

@@ -65,7 +65,7 @@ final class TimeDoubts {
             .toList();
     if (!types.isEmpty()) {
       long untilNs = nowNs + Protocol.MAX_AHEAD_NS;
-      gaps.stretch("cluster time", types, commonNs + 1, untilNs, Gap.Reason.CLOCK);
+      gaps.stretch(Gap.CLUSTER_TIME, types, commonNs + 1, untilNs, Gap.Reason.CLOCK);
     }
   }
 }

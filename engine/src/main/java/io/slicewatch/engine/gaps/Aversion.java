@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
  *     the first step
  * @param mayHaveFailedBefore whether the binding may have had another failure since the late events
  * @param isReplaced whether a newer text had replaced the rule's
+ * @param isAstray whether a drop or a gap may have made the true instance other than the row. Then
+ *     the only step is the last, and it may have met any state in which it can fail
  */
 record Aversion(
     RuleVersion rule,
@@ -39,7 +41,8 @@ record Aversion(
     int lastInterval,
     long longestWaitNs,
     boolean mayHaveFailedBefore,
-    boolean isReplaced) {
+    boolean isReplaced,
+    boolean isAstray) {
 
   /** A step between two named states. A deadline has "" for its event. */
   record Taken(String event, String from, String to) {}
@@ -48,10 +51,11 @@ record Aversion(
       RuleVersion rule, Verdict violation, LateNews news, boolean mayHaveFailedBefore) {
     long fromNs = news.stretch().gap().fromNs();
     List<Evidence> all = violation.evidence();
-    // After a dropped event, the steps before the failure may not have been the true instance's.
-    boolean hasDrop = all.stream().anyMatch(e -> e.to().isEmpty());
+    boolean isAstray =
+        news.astrayNs() <= Value.later(violation.timeNs(), LateNews.OTHERS_ERROR_NS)
+            || all.stream().anyMatch(e -> e.to().isEmpty());
     List<Evidence> known =
-        all.stream().skip(hasDrop ? all.size() - 1 : 0).filter(e -> !e.from().isEmpty()).toList();
+        all.stream().skip(isAstray ? all.size() - 1 : 0).filter(e -> !e.from().isEmpty()).toList();
     long spanNs = known.isEmpty() ? 0 : known.getFirst().timeNs() - fromNs;
     return new Aversion(
         rule,
@@ -67,8 +71,9 @@ record Aversion(
             .filter(durationNs -> durationNs <= spanNs)
             .max()
             .orElse(0),
-        mayHaveFailedBefore,
-        violation.timeNs() >= rule.drainFromNs());
+        mayHaveFailedBefore || isAstray,
+        violation.timeNs() >= rule.drainFromNs(),
+        isAstray);
   }
 
   boolean isPossible() {
@@ -82,10 +87,11 @@ record Aversion(
     for (int interval = 0; ; interval++) {
       pairs = across(interval, pairs, runs, late);
       Taken step = steps.get(interval);
-      pairs.removeIf(pair -> !runs.isIn(pair.judged(), step.from));
+      int[] triggers =
+          step.event.isEmpty() ? new int[] {Step.TIMER} : runs.triggersOf(step.event::equals);
+      pairs.removeIf(pair ->
+          isAstray ? !runs.canFail(pair.judged(), triggers) : !runs.isIn(pair.judged(), step.from));
       if (interval == steps.size() - 1) {
-        boolean isDeadline = step.event.isEmpty();
-        int[] triggers = isDeadline ? new int[] {Step.TIMER} : runs.triggersOf(step.event::equals);
         return pairs.isEmpty() || pairs.stream().anyMatch(pair -> !runs.failAlike(pair, triggers));
       }
       pairs =

@@ -227,6 +227,29 @@ final class Case {
     }
   }
 
+  /** Returns the worlds after an event, if gaps that start within its bound held earlier ones. */
+  Belief[] afterEarlier(Cause coming, Step step, Occasion.Event event) {
+    long timeNs = event.timeNs();
+    Drift drift =
+        new Drift(shape, binding.mask(), coming.types(), timeNs, event.latestNs(), event.latestNs() - 1);
+    Case other = new Case(shape, binding, base, drift.visit(possible), timeNs);
+    other.take(step, false);
+    return other.possible;
+  }
+
+  /** Adds the hidden ones of those, once it has taken the event. */
+  void allowFor(Cause coming, Belief[] worlds) {
+    leeway = leeway.racingUntil(coming.untilNs());
+    for (int level = 0; level < possible.length; level++) {
+      List<World> hidden = worlds[level].hidden();
+      hidden.replaceAll(world -> {
+        Cause cause = Objects.requireNonNull(world.cause());
+        return cause.untilNs() >= nextNs ? world.restingOn(cause.join(coming)) : world;
+      });
+      possible[level] = possible[level].join(hidden);
+    }
+  }
+
   boolean isWithin(Belief[] wider) {
     for (int level = 0; level < possible.length; level++) {
       if (isAbout(level) && !wider[level].covers(possible[level])) {
@@ -277,7 +300,10 @@ final class Case {
     }
   }
 
-  /** Returns the next deadline that must be taken on its own, so that it stays exact. */
+  /**
+   * Returns the next deadline that must be taken on its own, so that it stays exact. One that an
+   * event has overtaken, by their error bounds, is taken at once.
+   */
   long nextStopNs() {
     long stopNs = Timer.NEVER;
     for (int level = 0; level < base.length; level++) {
@@ -288,7 +314,7 @@ final class Case {
         }
       }
     }
-    return stopNs;
+    return Math.max(stopNs, nextNs);
   }
 
   /** Goes on until just before an event at this time. */

@@ -204,16 +204,15 @@ final class Cases {
   }
 
   /**
-   * Does the same for a step whose time may be off. With that and the row's own errors, it is as if
-   * each gap were wider.
+   * Does the same for a step whose time may be off. With the errors of the steps before it, it is as
+   * if each gap were wider.
    */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
-    long marginNs = Math.max(errorNs, row == null ? 0 : row.story().worstErrorNs());
+    
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null
-            ? presume(binding, row, timeNs, marginNs)
-            : peek(above, timeNs, errorNs).extendedTo(binding);
+            ? presume(binding, row, timeNs, errorNs) : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
@@ -237,16 +236,20 @@ final class Cases {
     return null;
   }
 
-  private Case presume(Binding binding, @Nullable Instance given, long timeNs, long marginNs) {
+  private Case presume(Binding binding, @Nullable Instance given, long timeNs, long errorNs) {
     Case presumed = fromRows(binding, given, timeNs);
-    presumed.leeway = Leeway.NONE.withError(marginNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
+    long rowErrorNs = given == null ? 0 : given.story().worstErrorNs();
+    Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
+    long stepsErrorNs = Math.max(rowErrorNs, mark == null ? 0 : mark.errorNs());
+    long marginNs = Math.max(errorNs, stepsErrorNs);
+    presumed.leeway = Leeway.NONE.withError(marginNs);
     Standing standing =
         marker.isNeeded() && !lull.hasHad(binding, timeNs)
             ? standingForReplay(binding, row, timeNs, marginNs)
             : null;
     if (standing != null && standing.fromNs() <= timeNs) {
-      Replay replay = new Replay(presumption, timeline.widened(marginNs), standing, presumed);
+      Replay replay = new Replay(presumption, standing, presumed, stepsErrorNs);
       for (int mask : shape.partMasks) {
         PartMark part =
             RuleShape.inside(mask, binding.mask()) ? marks.findPart(binding.project(mask)) : null;
@@ -254,8 +257,7 @@ final class Cases {
           replay.add(part, mask);
         }
       }
-      Belief[] beliefs = replay.beliefsAt(timeNs, row);
-      Arrays.setAll(presumed.possible, level -> beliefs[level].widened(marginNs));
+      replay.finish(presumed, timeline, row, errorNs);
     }
     return presumed;
   }
@@ -284,7 +286,7 @@ final class Cases {
     return standing(binding, row, timeNs, 0);
   }
 
-  private Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
+  Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
     return Standing.of(shape, presumption, row, mark, timeNs, marginNs);
   }

@@ -4,13 +4,11 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -26,7 +24,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -68,17 +65,18 @@ public final class Doubts implements GapHooks {
   private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
-  private final Overhangs overhangs = new Overhangs();
+  private final Herald herald;
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
-  private Consumer<LateNews> lateNews = _ -> {};
+  
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
   public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
     this.editions = new Editions(engine);
+    this.herald = new Herald(engine);
   }
 
   @Override
@@ -122,7 +120,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public void onLateNews(Consumer<LateNews> listener) {
-    lateNews = listener;
+    herald.listener = listener;
   }
 
   @Override
@@ -147,10 +145,7 @@ public final class Doubts implements GapHooks {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
     if (dropped.timeNs() >= rule.untilNs()) {
-      Stretch late = Drops.of(dropped);
-      if (isNewsToStopped(rule, Drops.span(dropped, late))) {
-        tellOfLate(dropped, late);
-      }
+      herald.tellStopped(dropped);
       return;
     }
     reach(rule, dropped.timeNs());
@@ -159,20 +154,24 @@ public final class Doubts implements GapHooks {
       // It is nothing to this text, but an earlier one may have judged its time.
       if (drop.gap().reason() == Gap.Reason.LATE
           && engine.program().rulesNamed(rule.name()).size() > 1) {
-        tellOfLate(dropped, drop);
+        herald.tell(dropped, drop, null);
       }
       return;
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
     tracker.cases.lull.refused(dropped);
+    boolean isWriter = tracker.cases.shape().isWriter(route.trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
-      if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
-        tellOfLate(dropped, drop);
+      if (isWriter && tracker.isSurprisedBy(drop)) {
+        herald.tell(dropped, drop, tracker.cases.timeline);
       }
       tracker.losses.late(dropped, drop);
     } else {
       tracker.losses.lost(dropped, drop);
+    }
+    if (isWriter) {
+      herald.dropped(dropped, drop);
     }
     if (told.size() == REMEMBERED_REPORTS) {
       told.clear();
@@ -185,41 +184,9 @@ public final class Doubts implements GapHooks {
     }
   }
 
-  /** A version that has stopped has forgotten which gaps it allowed for, but a newer may know. */
-  private boolean isNewsToStopped(RuleVersion rule, Stretch span) {
-    RuleVersion newest = engine.program().rulesNamed(rule.name()).getLast();
-    return span.gap().fromNs() < rule.untilNs()
-        && span.untilNs() >= rule.fromNs()
-        && !(newest.fromNs() <= span.gap().fromNs()
-            && newest.untilNs() > span.atNs()
-            && newest.rule().triggers().containsAll(rule.rule().triggers()));
-  }
-
-  private void tellOfLate(Occasion.Event event, Stretch drop) {
-    RuleVersion rule = event.route().rule();
-    tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
-  }
-
   @Override
   public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    if (byNs > LateNews.OTHERS_ERROR_NS) {
-      overhangs.add(rule.name(), timeNs, Value.later(timeNs, byNs));
-    }
-  }
-
-  /**
-   * Verdicts keep no error bounds, so the worst that this shard has met since stands for those of
-   * their evidence. But a violation that is stamped before the news counts only if it may be later.
-   */
-  private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
-    long fromNs = span.gap().fromNs();
-    long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
-    long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
-    long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
-    // The step that started a timer may be far older than the bounds that the shard has met since.
-    long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
-    Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
-    lateNews.accept(new LateNews(rule.name(), keys, wide, firstNs));
+    herald.mayBeLater(rule, timeNs, byNs);
   }
 
   @Override
@@ -228,7 +195,7 @@ public final class Doubts implements GapHooks {
     if (notice.atNs() < rule.fromNs()) {
       return;
     } else if (notice.atNs() >= rule.untilNs()) {
-      tellStopped(rule, notice);
+      herald.tellStopped(rule, notice);
       return;
     }
     reach(rule, notice.atNs());
@@ -266,22 +233,6 @@ public final class Doubts implements GapHooks {
                     .allMatch(own -> own.equals(applied.rules().events().get(own.name()))));
   }
 
-  private void tellStopped(RuleVersion rule, GapNotice notice) {
-    Stretch news =
-        switch (notice) {
-          case Opened opened -> new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN);
-          case Stretch stretch -> stretch;
-          default -> null;
-        };
-    if (news != null && isNewsToStopped(rule, news)) {
-      Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
-      if (!Collections.disjoint(gap.types(), rule.eventNames())) {
-        Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
-        tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
-      }
-    }
-  }
-
   private void open(RuleVersion rule, Stretch news) {
     Gap gap = news.gap().seenBy(rule, news.atNs());
     Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
@@ -291,7 +242,7 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
-      tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
+      herald.tell(rule, stretch, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(0) || gap.isLocal() || gap.reason() == Gap.Reason.FORGOTTEN)
@@ -398,6 +349,7 @@ public final class Doubts implements GapHooks {
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
       if (tracker != null) {
+        herald.stop(rule, tracker.cases.timeline);
         tracker.close();
         trackers[index] = null;
       }
@@ -408,6 +360,7 @@ public final class Doubts implements GapHooks {
   @Override
   public void abandoned(int index, long checkedNs) {
     RuleVersion rule = engine.program().rule(index);
+    herald.stop(rule, tracker(rule).cases.timeline);
     tracker(rule).close();
     trackers[index] = null;
     started.set(index);
@@ -465,7 +418,7 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(editions.current(rule.index()), engine, sink, room, ledger);
+      tracker = new Tracker(editions.current(rule.index()), engine, sink, room, ledger, herald.sidetracks(rule));
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }
@@ -485,7 +438,7 @@ public final class Doubts implements GapHooks {
       tracker.write(out);
       tracker.cases.lull.write(out);
     }
-    overhangs.write(out);
+    herald.write(out);
     return out.toArray();
   }
 
@@ -532,15 +485,9 @@ public final class Doubts implements GapHooks {
       }
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
-      overhangs.read(in);
+      herald.read(in);
     } else {
-      engine.program().rules().stream()
-          .filter(rule -> engine.cutNs(rule.index()) > Presumption.BEGINNING_NS)
-          .forEach(rule ->
-              overhangs.add(
-                  rule.name(),
-                  Presumption.BEGINNING_NS,
-                  Value.later(engine.cutNs(rule.index()), Protocol.MAX_ERROR_NS)));
+      engine.program().rules().forEach(rule -> herald.forget(rule, find(rule.index()) != null));
     }
   }
 

@@ -27,11 +27,6 @@ final class Edges {
   /** The hidden events that may have spared a step, and those of their gaps that start after it. */
   record Sparing(Cause cause, List<Stretch> coming) {}
 
-  /**
-   * A gap that so soon follows another of its types, as in a mass loss, has no start of its own.
-   */
-  private static final long SEQUEL_NS = 3L * Protocol.MAX_ERROR_NS;
-
   private final Cases cases;
   private final Ledger ledger;
   private final Supplier<RaceFacts> races;
@@ -41,6 +36,11 @@ final class Edges {
 
   private long knownForNs = Long.MIN_VALUE;
   private boolean isStartNear;
+
+  /** The bindings of the last instant's settlements, while a start is near. */
+  private final List<Binding> settled = new ArrayList<>();
+
+  private long settledNs = Long.MIN_VALUE;
 
   Edges(Cases cases, Ledger ledger, Supplier<RaceFacts> races) {
     this.cases = cases;
@@ -67,9 +67,9 @@ final class Edges {
       long afterNs = Math.max(Math.max(races().cutNs(), noticeNs), cases.shape().version.fromNs());
       long nextNs =
           saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
+      long untilNs = Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS));
       isStartNear =
-          startWithin(afterNs, Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS)))
-              != null;
+          saving(afterNs, untilNs).stream().anyMatch(gap -> !RuleShape.unsettlesOrder(gap.gap()));
     }
     return isStartNear;
   }
@@ -86,19 +86,45 @@ final class Edges {
     return saving(timeNs, latestNs).stream()
         .filter(gap -> !RuleShape.unsettlesOrder(gap.gap()) && matters.test(gap.gap()))
         .map(gap -> new Cause(cases.shape().hiddenBy(gap.gap()), gap.atNs(), gap.atNs()))
-        .filter(start -> !isSequel(start))
+        .filter(start -> !isSequel(start, timeNs))
         .reduce(Cause::join)
         .orElse(null);
   }
 
-  private boolean isSequel(Cause start) {
+  /** Whether an overflow of the same types goes on at a step, so that a start adds nothing. */
+  private boolean isSequel(Cause start, long stepNs) {
     for (long rest = start.types(); rest != 0; rest &= rest - 1) {
-      long fromNs = start.fromNs() - SEQUEL_NS;
-      if (!cases.timeline.allows(new Cause(Long.lowestOneBit(rest), fromNs, start.fromNs()))) {
+      if (!cases.timeline.overflowHides(Long.lowestOneBit(rest), stepNs)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Has a case take an event, and allows for what gaps that start within its bound held before it.
+   * Where another order may have given them another instance to act on, that is anything.
+   */
+  void nearStart(Case doubt, Occasion.Event event, @Nullable Cause coming, Runnable step) {
+    if (coming == null) {
+      step.run();
+      return;
+    }
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    if (shape.isFull(trigger) && doubt.drops.isEmpty() && hasOneOrder(doubt.binding, event)) {
+      Belief[] after = doubt.afterEarlier(coming, event.step(shape), event);
+      step.run();
+      doubt.allowFor(coming, after);
+    } else {
+      step.run();
+      doubt.blur(shape.mask(trigger), coming);
+    }
+  }
+
+  private boolean hasOneOrder(Binding binding, Occasion.Event event) {
+    return !hasRaced(binding, event)
+        && (settledNs != event.timeNs() || settled.stream().noneMatch(binding::contains));
   }
 
   /** Lets a gap that starts within the bound of a row's deadline have come before that. */
@@ -167,6 +193,13 @@ final class Edges {
   void settle(Case.TimerListener listener) {
     long timeNs = races().nextSettlementNs();
     Binding binding = races().takeSettlement();
+    if (timeNs != settledNs) {
+      settledNs = timeNs;
+      settled.clear();
+    }
+    if (ledger.startsAnyAfter(timeNs)) {
+      settled.add(binding);
+    }
     Cause cause = bearingOnOtherOrders(binding, timeNs);
     if (cause != null) {
       blurUnder(binding, timeNs, cause, listener);

@@ -19,6 +19,9 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
   /** Stands for the source of the past, and of a gap that several sources share. */
   public static final String SEVERAL_SOURCES = "*";
 
+  /** Stands for the source of a {@link Reason#CLOCK} gap in which every time was guessed. */
+  public static final String CLUSTER_TIME = "cluster time";
+
   public Gap {
     types = List.copyOf(types);
   }

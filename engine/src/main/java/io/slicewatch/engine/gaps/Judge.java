@@ -308,8 +308,19 @@ final class Judge implements Case.TimerListener {
       Decision exact =
           new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
       Decision decided = decision == null ? exact : decision;
+      if (sparing == null && isUnmoved(decided, binding, step)) {
+        decided = exact;
+      }
       carryOut(decided, binding, afterDrops(violation, decided), sparing);
     }
+  }
+
+  private boolean isUnmoved(Decision decision, Binding binding, Occasion step) {
+    Cause cause = decision.cause();
+    return decision.kind() == Ruling.Kind.HELD_BACK
+        && decision.drops().isEmpty()
+        && cause != null
+        && Unmoved.failsAnyway(cases, binding, step, cause);
   }
 
   /** Shows that dropped events had made the true instance other than the one in the evidence. */

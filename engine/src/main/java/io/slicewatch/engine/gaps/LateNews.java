@@ -15,8 +15,10 @@ import java.util.Map;
  * @param keys what a late event binds, by parameter; empty if the keys are not known
  * @param stretch the events' types and times. Its place is where the rule learned of them
  * @param fromNs no violation with an earlier time can have come after them
+ * @param astrayNs from then on, a drop or a gap may have made their instances other than evidence
+ *     shows
  */
-public record LateNews(String rule, Map<String, String> keys, Stretch stretch, long fromNs) {
+public record LateNews(String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs) {
   /**
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.
@@ -55,16 +57,19 @@ public record LateNews(String rule, Map<String, String> keys, Stretch stretch, l
     });
     DoubtCodec.writeNotice(out, stretch);
     out.writeLong(fromNs);
+    out.writeLong(astrayNs);
   }
 
   /** Reads what {@link #write} wrote, which at first ended with the stretch. */
-  public static LateNews read(ByteReader in, boolean hasFrom) {
+  public static LateNews read(ByteReader in, boolean hasTimes) {
     String rule = in.readString();
     Map<String, String> keys = new HashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       keys.put(in.readString(), in.readString());
     }
     Stretch stretch = DoubtCodec.readStretch(in);
-    return new LateNews(rule, keys, stretch, hasFrom ? in.readLong() : stretch.gap().fromNs());
+    return hasTimes
+        ? new LateNews(rule, keys, stretch, in.readLong(), in.readLong())
+        : new LateNews(rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS);
   }
 }

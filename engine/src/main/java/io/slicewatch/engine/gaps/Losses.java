@@ -68,6 +68,7 @@ final class Losses {
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
     boolean hasRival = edges.hasRival(event.binding(), event);
     edges.inAnyOrder(doubt, event, hasRival, () -> take(doubt, step, event, drop));
+    doubt.allowForGapsAround(cases.timeline, event);
     Cause coming = edges.startWithin(event.timeNs(), event.latestNs());
     if (coming != null && cases.shape().isWriter(step.trigger())) {
       doubt.blur(cases.shape().mask(step.trigger()), coming);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Timers alone end every instance within some time. A binding whose slice has had no event for
  * that long after the last gap has none, and is exact from then on. So this notes who has an event
- * in that first stretch: a whole binding until it has had such a lull, and a part for good.
+ * in that first stretch, until it has had such a lull. A part stands for all that contain it.
  */
 final class Lull {
   private final Cases cases;
@@ -52,7 +52,7 @@ final class Lull {
   /** Adds the events that may have to be noted. */
   Interest addTo(Interest own) {
     long firstEndNs = firstEndNs();
-    if (firstEndNs == Timer.NEVER || (cutNs > firstEndNs && !busy.hasWhole())) {
+    if (firstEndNs == Timer.NEVER || (cutNs > firstEndNs && busy.size() == 0)) {
       return own;
     }
     boolean[] events = own.events().clone();
@@ -73,13 +73,15 @@ final class Lull {
     }
     Binding binding = event.binding();
     boolean isWhole = binding.mask() == cases.shape().version.fullMask();
-    if (timeNs <= firstEndNs && !isWhole) {
-      put(binding, Timer.NEVER);
-    } else if (isWhole) {
-      if ((timeNs <= firstEndNs || untilNs(binding) >= timeNs) && !hasBusyPart(binding)) {
+    boolean isBusy = timeNs <= firstEndNs || untilNs(binding) >= timeNs;
+    if (isWhole) {
+      if (isBusy || hasBusyPart(binding, timeNs)) {
         put(binding, endNs(timeNs));
       }
-    } else if (!busy.has(binding)) {
+    } else if (isBusy) {
+      // Parts of two kinds could take turns to keep a child alive that has no entry.
+      put(binding, hasOneKindOfPart() ? endNs(timeNs) : Timer.NEVER);
+    } else {
       List<Binding> under = new ArrayList<>();
       busy.forEachContaining(binding, under::add);
       under.stream()
@@ -103,11 +105,17 @@ final class Lull {
     return timeNs > firstEndNs()
         && binding.mask() == cases.shape().version.fullMask()
         && untilNs(binding) < timeNs
-        && !hasBusyPart(binding);
+        && !hasBusyPart(binding, timeNs);
   }
 
-  private boolean hasBusyPart(Binding binding) {
-    return Arrays.stream(cases.shape().partMasks).anyMatch(mask -> busy.hasPart(binding, mask));
+  private boolean hasBusyPart(Binding binding, long timeNs) {
+    return Arrays.stream(cases.shape().partMasks)
+        .anyMatch(mask -> untilNs(binding.project(mask)) >= timeNs);
+  }
+
+  private boolean hasOneKindOfPart() {
+    RuleShape shape = cases.shape();
+    return Arrays.stream(shape.writers).filter(trigger -> !shape.isFull(trigger)).map(shape::mask).distinct().count() == 1;
   }
 
   private long untilNs(Binding binding) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -32,16 +33,17 @@ final class Marker {
   private static final int TIMER = Step.TIMER;
 
   /** What a step leaves of a whole binding. See {@link Mark}. */
-  private record Left(long timeNs, long fromNs, int rowState, long states) {
+  private record Left(long timeNs, long fromNs, int rowState, long states, long errorNs) {
     void write(ByteWriter out) {
       out.writeLong(timeNs);
       out.writeLong(fromNs);
       out.writeSigned(rowState);
       out.writeLong(states);
+      out.writeVarint(errorNs);
     }
 
     static Left read(ByteReader in) {
-      return new Left(in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong());
+      return new Left(in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong(), in.readVarint());
     }
   }
 
@@ -145,7 +147,7 @@ final class Marker {
     if (marks.hasAny()
         || mattersUnmarked(state, trigger, ends, event.timeNs())
         || mayHaveOldDoubt(state, event.timeNs())) {
-      note(event.binding(), null, state, trigger, ends, event.timeNs(), false);
+      note(event.binding(), null, state, trigger, ends, event.timeNs(), event.errorNs());
     }
   }
 
@@ -156,7 +158,7 @@ final class Marker {
         && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
       deferredRoute = null;
       deferredNs = row.deadlineNs();
-      note(row.binding(), row, row.state(), TIMER, true, deferredNs, true);
+      note(row.binding(), row, row.state(), TIMER, true, deferredNs, 0);
     }
   }
 
@@ -187,7 +189,8 @@ final class Marker {
     long timeNs = event.timeNs();
     deferredRoute = event.route();
     deferredNs = timeNs;
-    deferredPart = () -> notePart(part, trigger, timeNs);
+    long errorNs = event.errorNs();
+    deferredPart = () -> notePart(part, trigger, timeNs, errorNs);
     if (isForRows && shape.mayEnd(trigger)) {
       Step step = event.step(shape);
       rows.forEachContaining(
@@ -195,7 +198,7 @@ final class Marker {
           part,
           row -> {
             if (ends(row, step)) {
-              note(row.binding(), row, row.state(), trigger, true, timeNs, true);
+              note(row.binding(), row, row.state(), trigger, true, timeNs, errorNs);
             }
           });
     }
@@ -205,7 +208,7 @@ final class Marker {
   void replace(Case doubt) {
     RuleShape shape = cases.shape();
     if (doubt.binding.mask() != shape.version.fullMask()) {
-      notePart(doubt.binding, TIMER, doubt.nextNs - 1);
+      notePart(doubt.binding, TIMER, doubt.nextNs - 1, doubt.leeway.errorNs());
       return;
     }
     long states = 0;
@@ -215,14 +218,15 @@ final class Marker {
       states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
-    put(doubt.binding, new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states));
+    put(doubt.binding, new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
   }
 
-  private void notePart(Binding part, int trigger, long timeNs) {
+  private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
     long expiryNs = Value.later(timeNs, cases.shape().lifeAfterPartNs(part.mask()));
-    marks.putPart(part, trigger, timeNs, expiryNs);
+    marks.putPart(part, trigger, timeNs, errorNs, Value.later(expiryNs, 2 * errorNs));
   }
 
+  /** The mark of a step that is given with its row is deferred. */
   private void note(
       Binding binding,
       @Nullable Instance given,
@@ -230,7 +234,7 @@ final class Marker {
       int trigger,
       boolean ends,
       long timeNs,
-      boolean isDeferred) {
+      long errorNs) {
     boolean mattersUnmarked = mattersUnmarked(state, trigger, ends, timeNs);
     if (!mattersUnmarked
         && !(mattersIfMarked(state, trigger, ends, timeNs)
@@ -238,7 +242,7 @@ final class Marker {
       return;
     }
     Instance row = given != null || state == World.ABSENT ? given : cases.rowOf(binding);
-    Standing standing = cases.standing(binding, row, timeNs);
+    Standing standing = cases.standing(binding, row, timeNs, errorNs);
     Deviations deviations = standing.deviations();
     boolean isRowless = ends || state == World.ABSENT;
     if (standing.fromNs() > timeNs
@@ -251,8 +255,16 @@ final class Marker {
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
                 | unseenIfMarkIsWhole(timeNs)
             : deviations.afterUntraced(state, trigger, ends);
-    Left left = new Left(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states);
-    if (isDeferred) {
+    Mark earlier = standing.mark();
+    long worstNs = Math.max(errorNs, row == null ? 0 : row.story().worstErrorNs());
+    Left left =
+        new Left(
+            timeNs,
+            standing.fromNs(),
+            isRowless ? World.ABSENT : state,
+            states,
+            Math.max(worstNs, earlier == null ? 0 : earlier.errorNs()));
+    if (given != null) {
       deferred.put(binding, left);
     } else {
       put(binding, left);
@@ -266,8 +278,10 @@ final class Marker {
     boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs, timeNs);
     long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
     long news = left.states & ~presumed;
-    long expiryNs = Value.later(timeNs, shape.states(true).lifeNs(news, 0));
-    long limitNs = Value.later(timeNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
+    // A timer that it started may fire so much later, as the step that it races with sees it.
+    long latestNs = left.errorNs == 0 ? timeNs : Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
+    long expiryNs = Value.later(latestNs, shape.states(true).lifeNs(news, 0));
+    long limitNs = Value.later(latestNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {
       long graceNs = Math.min(presumption.unseenUntilNs(), Value.later(timeNs, GRACE_NS));
       expiryNs = Math.max(expiryNs, graceNs);
@@ -283,8 +297,7 @@ final class Marker {
             expiryNs,
             Math.max(expiryNs, limitNs),
             Math.min(left.fromNs, timeNs),
-            rowState,
-            noted));
+            rowState, noted, left.errorNs));
   }
 
   /** Whether doubt began before the gaps on account of which lasting states are presumed. */

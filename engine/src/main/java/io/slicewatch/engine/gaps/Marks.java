@@ -32,16 +32,18 @@ final class Marks {
    * @param fromNs when the binding's doubt began
    * @param rowState the state that the step left the row in
    * @param states what the true instance was in just after, unless it was just like the row
+   * @param errorNs the worst error bound of the steps that it stands for
    */
-  record Mark(long timeNs, long expiryNs, long limitNs, long fromNs, int rowState, long states) {}
+  record Mark(long timeNs, long expiryNs, long limitNs, long fromNs, int rowState, long states, long errorNs) {}
 
   /**
    * The last event that had this partial binding. No row is visited for it.
    *
    * @param trigger {@link Step#TIMER} if all that is known is that something happened
    * @param earlierNs the time of the one before, or {@link #NO_TIME}
+   * @param errorNs the error bound of the last
    */
-  record PartMark(long timeNs, int trigger, long earlierNs) {}
+  record PartMark(long timeNs, int trigger, long earlierNs, long errorNs, long earlierErrorNs) {}
 
   private final BindingMap map;
   private final Timeline timeline;
@@ -92,7 +94,7 @@ final class Marks {
     }
     // Once it has lapsed, no window that is widened later may bring it back.
     long limitNs = expiryNs < timeNs ? expiryNs : mark.limitNs;
-    return new Mark(mark.timeNs, expiryNs, limitNs, mark.fromNs, mark.rowState, mark.states);
+    return new Mark(mark.timeNs, expiryNs, limitNs, mark.fromNs, mark.rowState, mark.states, mark.errorNs);
   }
 
   private boolean isInGap(long markedNs, long expiryNs) {
@@ -121,6 +123,7 @@ final class Marks {
     out.writeVarint(mark.timeNs - mark.fromNs);
     out.writeSigned(mark.rowState);
     out.writeVarint(mark.states);
+    out.writeVarint(mark.errorNs);
     return out.toArray();
   }
 
@@ -136,14 +139,16 @@ final class Marks {
     ByteReader in = new ByteReader(bytes, 0, bytes.length);
     long timeNs = in.readLong();
     in.readVarint();
-    return new PartMark(timeNs, (int) in.readSigned(), in.readLong());
+    return new PartMark(timeNs, (int) in.readSigned(), in.readLong(), readError(in), readError(in));
   }
 
-  void putPart(Binding part, int trigger, long timeNs, long expiryNs) {
+  void putPart(Binding part, int trigger, long timeNs, long errorNs, long expiryNs) {
     PartMark before = findPart(part);
     ByteWriter out = start(timeNs, expiryNs);
     out.writeSigned(trigger);
     out.writeLong(before == null ? NO_TIME : before.timeNs);
+    out.writeVarint(errorNs);
+    out.writeVarint(before == null ? 0 : before.errorNs);
     map.put(part, out.toArray(), expiryNs);
   }
 
@@ -224,8 +229,12 @@ final class Marks {
         expiryNs,
         limitNs,
         timeNs - in.readVarint(),
-        (int) in.readSigned(),
-        in.readVarint());
+        (int) in.readSigned(), in.readVarint(), readError(in));
+  }
+
+  /** Earlier releases stored none, so it is the largest that a source has by default. */
+  private static long readError(ByteReader in) {
+    return in.hasMore() ? in.readVarint() : LateNews.OTHERS_ERROR_NS;
   }
 
   BindingMap map() {

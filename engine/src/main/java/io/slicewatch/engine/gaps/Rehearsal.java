@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
@@ -119,9 +120,10 @@ public final class Rehearsal {
     long types = 0;
     long fromNs = Long.MAX_VALUE;
     for (Map.Entry<String, Long> late : overdue.entrySet()) {
-      long bits = late.getValue() < timeNs ? shape.writerBits(List.of(late.getKey())) : 0;
+      long lastKnownNs = Times.plus(late.getValue(), -marginNs);
+      long bits = lastKnownNs < timeNs ? shape.writerBits(List.of(late.getKey())) : 0;
       types |= bits;
-      fromNs = bits == 0 ? fromNs : Math.min(fromNs, late.getValue() + 1);
+      fromNs = bits == 0 ? fromNs : Math.min(fromNs, lastKnownNs + 1);
     }
     Cases cases = Objects.requireNonNullElse(doubted.get(), rowsAlone);
     long earliestNs = Standing.openedNs(row, engine.cutNs(shape.version.index()) + 1) - marginNs;

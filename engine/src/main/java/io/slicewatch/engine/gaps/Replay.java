@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
@@ -27,12 +28,14 @@ final class Replay {
   private record Item(long timeNs, @Nullable Beat beat, @Nullable Mark mark, int trigger) {}
 
   private final RuleShape shape;
-  private final Timeline timeline;
+  
   private final Presumption presumption;
   private final Standing standing;
   private final Binding binding;
   private final int own;
   private final List<Item> items = new ArrayList<>();
+  private Timeline timeline = new Timeline();
+  private long stepsErrorNs;
   private Case walk;
   private boolean hasPresumed;
 
@@ -40,10 +43,11 @@ final class Replay {
    * Starts on a binding that is in doubt.
    *
    * @param rows what the engine holds for the binding and those inside it
+   * @param stepsErrorNs the worst error bound of its row and its own mark
    */
-  Replay(Presumption presumption, Timeline timeline, Standing standing, Case rows) {
+  Replay(Presumption presumption, Standing standing, Case rows, long stepsErrorNs) {
     this.shape = rows.shape;
-    this.timeline = timeline;
+    this.stepsErrorNs = stepsErrorNs;
     this.presumption = presumption;
     this.standing = standing;
     this.binding = rows.binding;
@@ -57,34 +61,57 @@ final class Replay {
     // Without marks of partial events, strays may have moved an instance that nobody saw.
     Binding followed = shape.isFlat() ? binding : binding.project(seen);
     this.walk = new Case(shape, followed, above, above.clone(), standing.fromNs());
-    walk.leeway = rows.leeway;
+    
   }
 
   /** Adds the last events that had a part of a flat rule's binding. */
   void add(PartMark part, int mask) {
     long lifeNs = shape.lifeAfterPartNs(mask);
     if (Value.later(part.timeNs(), lifeNs) >= standing.openedNs()) {
-      items.add(new Item(part.timeNs(), null, null, part.trigger()));
+      addPart(part.timeNs(), part.trigger(), part.errorNs());
     }
     if (Value.later(part.earlierNs(), lifeNs) >= standing.openedNs()) {
-      items.add(new Item(part.earlierNs(), null, null, Step.TIMER));
+      addPart(part.earlierNs(), Step.TIMER, part.earlierErrorNs());
     }
   }
 
+  private void addPart(long timeNs, int trigger, long errorNs) {
+    items.add(new Item(timeNs, null, null, trigger));
+    stepsErrorNs = timeNs >= standing.fromNs() ? Math.max(stepsErrorNs, errorNs) : stepsErrorNs;
+  }
+
   /**
-   * Returns the beliefs, by level, just before an event at a time.
+   * Gives the binding's case its beliefs, just before the event that it has reached.
    *
    * @param row the binding's, if it is a whole binding and has one
+   * @param errorNs that event's bound, which moves no gap past the steps that it is surely after
    */
-  Belief[] beliefsAt(long timeNs, @Nullable Instance row) {
+  void finish(Case presumed, Timeline exact, @Nullable Instance row, long errorNs) {
+    long timeNs = presumed.nextNs;
+    long marginNs = Math.max(errorNs, stepsErrorNs);
+    (row == null ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
+    Mark mark = standing.mark();
+    if (mark != null) {
+      items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));
+    }
+    boolean isLast =
+        shape.isFlat()
+            && !shape.readsTime
+            && presumption.blurredNs() == Presumption.NOT_YET
+            && items.stream().allMatch(item -> item.timeNs + stepsErrorNs < timeNs - errorNs);
+    Timeline wide = exact.widened(marginNs);
+    timeline = isLast ? exact.widened(stepsErrorNs) : wide;
+    walk.leeway = Leeway.NONE.withError(isLast ? stepsErrorNs : marginNs);
+    Belief[] beliefs = beliefsAt(timeNs, marginNs, row);
+    Arrays.setAll(presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
+    presumed.leeway = presumed.leeway.withError(marginNs);
+  }
+
+  private Belief[] beliefsAt(long timeNs, long errorNs, @Nullable Instance row) {
     Mark mark = standing.mark();
     if ((row != null && row.overflowed())
         || (!shape.isFlat() && (mark != null || presumption.blurredNs() != Presumption.NOT_YET))) {
       return withNoHistory(timeNs, row);
-    }
-    (row == null ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
-    if (mark != null) {
-      items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));
     }
     if (presumption.blurredNs() != Presumption.NOT_YET) {
       items.add(new Item(Math.min(presumption.blurredNs(), timeNs), null, null, Step.TIMER));
@@ -97,11 +124,11 @@ final class Replay {
       }
       play(items.subList(first, end));
     }
-    reach(timeNs);
+    reach(timeNs, errorNs);
     if (shape.hasScopeBetween(binding.mask())) {
       add(anything(standing.deviations().at(World.ABSENT), timeNs));
     }
-    return allowed(walk.possible);
+    return walk.possible;
   }
 
   /** Adds a step, in place of the mark that the same event left. */
@@ -120,7 +147,7 @@ final class Replay {
     Case blurred = new Case(shape, binding, walk.base.clone(), walk.base.clone(), timeNs);
     blurred.possible[own] = Belief.of(World.of(row));
     shape.anything.blur(blurred, causeAt(timeNs));
-    return allowed(blurred.possible);
+    return blurred.possible;
   }
 
   /** Plays all that happened in one instant. Only a row's own steps are in a known order. */
@@ -129,7 +156,7 @@ final class Replay {
     boolean isInOrder = instant.size() == 1 || instant.stream().allMatch(item -> item.beat != null);
     for (Item item : instant) {
       if (timeNs >= standing.fromNs()) {
-        reach(timeNs);
+        reach(timeNs, walk.leeway.errorNs());
       }
       if (item.beat != null) {
         take(item.beat, isInOrder && timeNs >= standing.fromNs());
@@ -173,7 +200,7 @@ final class Replay {
   }
 
   /** Goes on until just before an event at a time. */
-  private void reach(long timeNs) {
+  private void reach(long timeNs, long errorNs) {
     long lastingNs = presumption.lastingAtNs(standing.openedNs());
     if (!hasPresumed && timeNs >= lastingNs) {
       hasPresumed = true;
@@ -183,7 +210,7 @@ final class Replay {
         add(anything(lasting, lastingNs));
       }
     }
-    walk.meet(timeline, timeNs, walk.leeway.errorNs(), Case.TimerListener.NOBODY);
+    walk.meet(timeline, timeNs, errorNs, Case.TimerListener.NOBODY);
   }
 
   private List<World> stepped(Step step) {
@@ -218,12 +245,5 @@ final class Replay {
 
   private Cause causeAt(long timeNs) {
     return new Cause(Cause.ALL_TYPES, standing.fromNs(), timeNs);
-  }
-
-  private Belief[] allowed(Belief[] beliefs) {
-    for (int level = 0; level < beliefs.length; level++) {
-      beliefs[level] = beliefs[level].keeping(timeline::allows);
-    }
-    return beliefs;
   }
 }

@@ -35,6 +35,11 @@ final class Tracker {
   private final Presumption presumption;
   private final Marker marker;
   private final Hindsight hindsight;
+  private final Sidetracks sidetracks;
+
+  /** The keys of {@link #sidetracks}, which bear on withdrawals alone, and so not on the digest. */
+  private final BindingMap dropKeys;
+
 
   /**
    * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
@@ -48,13 +53,16 @@ final class Tracker {
   /** The row whose timer was shown last. If that fails, it is still as it was. */
   private @Nullable Instance dueRow;
 
-  Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger) {
+  Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger, Sidetracks sidetracks) {
+    this.sidetracks = sidetracks;
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
     this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.hindsight = new Hindsight(cases, new BindingMap(room, engine.program(), new int[0]));
     this.losses = new Losses(cases, judge, edges, hindsight);
+    this.dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
+    sidetracks.keepKeysIn(dropKeys);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -136,6 +144,7 @@ final class Tracker {
     cases.marks.tidy(timeNs);
     cases.table.trim();
     cases.lull.pass(timeNs);
+    sidetracks.tidy(timeNs);
     judge.heldBack.tidy(timeNs);
     if (hindsight.pass(timeNs)) {
       Arrays.fill(interests, null);
@@ -155,6 +164,7 @@ final class Tracker {
     long endNs = presumption.endNs();
     if (endNs < timeNs && endNs != Timer.NEVER) {
       passCases(endNs);
+      sidetracks.pass(endNs, true);
       cases.sweep(endNs + 1, judge, _ -> {});
       cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
@@ -162,6 +172,7 @@ final class Tracker {
       Arrays.fill(interests, null);
     }
     passCases(timeNs - 1);
+    sidetracks.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
   }
 
   private void passCases(long timeNs) {
@@ -178,6 +189,7 @@ final class Tracker {
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
       long dueNs = cases.table.firstDueNs();
+      sidetracks.pass(dueNs, true);
       Case due = cases.get(next);
       due.pass(timeline, dueNs, judge);
       cases.review(due, dueNs);
@@ -215,15 +227,13 @@ final class Tracker {
       Step step = event.step(shape);
       ScratchMap<Case> matching = cases.matching(binding, timeNs, event.errorNs(), opensAll, judge);
       matching.drain((_, doubt) -> {
-        edges.inAnyOrder(
-            doubt, event, hasRival, () -> judge.stepped(doubt, doubt.take(step, true), event));
+        Runnable take = () -> judge.stepped(doubt, doubt.take(step, true), event);
+        edges.nearStart(doubt, event, coming, () -> edges.inAnyOrder(doubt, event, hasRival, take));
         if (event.hasErrorBound()) {
           doubt.allowForGapsAround(timeline, event);
           losses.allowForLateEventsAround(doubt, event);
         }
-        if (coming != null) {
-          doubt.blur(shape.mask(trigger), coming);
-        }
+        
         cases.keep(doubt, timeNs);
       });
     }
@@ -356,6 +366,7 @@ final class Tracker {
       presumed.pass(timeline, presumed.nextNs, judge);
     } else if (isWorthFollowing(presumed, event)) {
       judge.stepped(presumed, presumed.take(event.step(cases.shape()), true), event);
+      presumed.allowForGapsAround(timeline, event);
       if (presumed.row().isLive() && !presumed.agreesWithRows()) {
         cases.keep(presumed, event.timeNs());
       }
@@ -410,6 +421,7 @@ final class Tracker {
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     timeline.add(stretch, types);
     presumption.doubtFrom(Math.min(fromNs, atNs));
+    sidetracks.doubted(fromNs, atNs);
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
     }
@@ -535,7 +547,8 @@ final class Tracker {
         cases.abandoned.map(),
         judge.heldBack.map(),
         hindsight.map(),
-        cases.lull.map());
+        cases.lull.map(),
+        dropKeys);
   }
 
   /** Gives back the memory. */

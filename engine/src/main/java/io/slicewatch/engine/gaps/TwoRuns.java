@@ -105,6 +105,12 @@ final class TwoRuns {
         : List.of();
   }
 
+  boolean canFail(int state, int[] triggers) {
+    return IntStream.of(triggers)
+        .filter(trigger -> trigger != Step.TIMER || hasTimer(state))
+        .anyMatch(trigger -> choices(state, trigger).stream().anyMatch(TwoRuns::fails));
+  }
+
   /** Whether the true run is sure to fail as the judged one did, at an event or a deadline. */
   boolean failAlike(Pair pair, int[] triggers) {
     if (!agreeOnState(pair) || (triggers[0] == Step.TIMER && !pair.sameDeadline)) {

@@ -191,13 +191,27 @@ class DoubtLifetimeTest {
   }
 
   @Test
-  @KnownBug("V22")
   void andWhereTheBeatsHaveLongStopped() {
     gap(Gap.Reason.DIED, 0, 1, 0, "grant");
     event(20, "beat");
     event(MONTH, "write");
 
     assertThat(failures(LEASED)).containsExactly("violation " + MONTH);
+  }
+
+  /** Only a hidden lease ignores the first grant, and so takes the second. The beats go on with it. */
+  @Test
+  void butNotWhereItsOwnEventsTakeOverFromTheBeats() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(20, "beat");
+    event(45, "grant");
+    event(60, "grant");
+    for (int second = 85; second < 185; second += 20) {
+      event(second, "beat");
+    }
+    event(185, "write");
+
+    assertThat(failures(LEASED)).containsExactly("suspect 185");
   }
 
   /** Only a hidden lease has run out by the second grant, which the beats then keep alive. */

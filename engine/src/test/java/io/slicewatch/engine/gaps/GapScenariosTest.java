@@ -51,12 +51,27 @@ class GapScenariosTest extends Scenarios {
     "CLOCK, reopen, inconclusive"
   })
   void movingEventsThatOnlyReadLeavesLaterStepsExact(Gap.Reason reason, String type, String later) {
-    Gap gap = new Gap(GAP, "pay-3", List.of(type), at(20), reason);
+    Gap gap = new Gap(GAP, "app", List.of(type), at(20), reason);
     trace.close(1, "a").notice(new Stretch(at(20), gap, at(40)));
     trace.hold(35, "a", "h").hold(500, "a", "i");
 
     assertThat(verdicts(CLOSED))
         .containsExactlyInAnyOrder("* 20 inconclusive", "a 35 inconclusive", "a 500 " + later);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pay-3, hold, new hold on a closed account",
+    "pay-3, close, new hold on a closed account",
+    "pay-3, reopen, inconclusive",
+    "cluster time, hold, inconclusive",
+    "*, hold, inconclusive"
+  })
+  void aWrongClockMovesOnlyItsOwnSourcesEvents(String source, String type, String verdict) {
+    Gap gap = new Gap(GAP, source, List.of(type), at(20), Gap.Reason.CLOCK);
+    trace.close(1, "a").notice(new Stretch(at(20), gap, at(40))).hold(35, "a", "h");
+
+    assertThat(verdicts(CLOSED)).containsExactlyInAnyOrder("* 20 inconclusive", "a 35 " + verdict);
   }
 
   @Test

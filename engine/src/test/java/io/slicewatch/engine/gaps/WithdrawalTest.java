@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +13,6 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -159,10 +160,8 @@ class WithdrawalTest extends Scenarios {
     assertThat(withdrawn("r")).containsExactly("k 13");
   }
 
-  /** After the drop the late event leads to safety. Without it, both ways meet again at 3. */
-  @Test
-  @KnownBug("V11")
-  void aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded() {
+  /** After an x, a y leads to safety. Without the y, both ways meet again at the b. */
+  private void twoWays() {
     program =
         Program.of(
             RuleSet.compile(
@@ -175,11 +174,43 @@ class WithdrawalTest extends Scenarios {
                   state two   { on c fail "c" }
                 }
                 """));
+  }
+
+  private void thenALateY() {
     Map<String, Object> key = Map.of("k", "k");
-    trace.event(0, "x", key).lost().event(1, "a", key).event(2, "y", key).arrivingAt(900);
+    trace.event(1, "a", key).event(2, "y", key).arrivingAt(900);
     trace.event(3, "b", key).event(400, "c", key);
+  }
+
+  @Test
+  void aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded() {
+    twoWays();
+    trace.event(0, "x", Map.of("k", "k")).lost();
+    thenALateY();
 
     assertThat(withdrawn("r")).containsExactly("k 400");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2000, 1"})
+  void aDropOfAnotherKeyCountsOnlyOnceItsKeyIsForgotten(int drops, int withdrawals) {
+    twoWays();
+    for (int i = 0; i < drops; i++) {
+      trace.event(0, "x", Map.of("k", "other" + i)).lost();
+    }
+    thenALateY();
+
+    assertThat(withdrawn("r")).hasSize(withdrawals);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "500, 0"})
+  void aLateEventWithdrawsWhatItAvertsAfterAGap(int gapSecond, int withdrawals) {
+    twoWays();
+    trace.notice(new Stretch(at(gapSecond), silent(gapSecond, "x"), at(gapSecond)));
+    thenALateY();
+
+    assertThat(withdrawn("r")).hasSize(withdrawals);
   }
 
   private List<String> withdrawn(String rule) {

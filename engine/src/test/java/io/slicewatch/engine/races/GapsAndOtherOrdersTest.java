@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,7 +152,6 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("V4")
   void anIgnoredEventsBoundCountsForTheTimerThatItStartsAfterAGap() {
     emit(0, 1, "one", "a");
     gap("h", 1000, 2000);
@@ -172,6 +170,53 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
                     }
                     """))
         .containsExactly("suspect 7200");
+  }
+
+  /** Only an h before the b, which leaves no row, spares the use. */
+  @ParameterizedTest
+  @CsvSource({"4990, suspect", "4900, violation"})
+  void aGapThatSoonFollowsAnotherMayHaveHeldAnEarlierEventToo(int ms, String kind) {
+    gap("h", 3000, 3100);
+    emit(4000, 1, "one", "a");
+    emit(ms, 50, "two", "b");
+    gap("h", 5000, 5100);
+    emit(6000, 1, "one", "a");
+    emit(9000, 1, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start   { on a -> shut }
+                      state shut    { on h -> granted  on b -> done  on use fail "shut" }
+                      state granted { on b -> open }
+                      state open    { }
+                    }
+                    """))
+        .containsExactly(kind + " 9000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, violation", "h, suspect"})
+  void aGapInAnEventsBoundCountsOnlyIfItsTypesMatterThere(String type, String kind) {
+    emit(0, 1, "one", "a");
+    emit(4990, 50, "two", "b");
+    gap(type, 5000, 5100);
+    emit(9000, 1, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on a -> asked }
+                      state asked { on h -> open  on b -> shut }
+                      state shut  { on use fail "shut" }
+                      state open  { }
+                    }
+                    """))
+        .containsExactly(kind + " 9000");
   }
 
   /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -79,7 +80,6 @@ final class GapsInRacesTest extends StampedScenarios {
 
   /** Whatever the gap held, the door was locked again after it. */
   @Test
-  @KnownBug("N137")
   void norDoesItForABindingThatTheGapHasTouched() {
     emit(500, 1, "guard", "lock");
     gap("unlock", 1000, 2000);
@@ -334,6 +334,34 @@ final class GapsInRacesTest extends StampedScenarios {
     lateFrom(6000);
 
     assertThat(failures(DOOR)).containsExactly("suspect 5000", "suspect 6000");
+  }
+
+  /** Only after a hidden capture did the release start a timer, which ends as the source returns. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLateEventMayComeWithinTheBoundsOfADeadlineThatOnlyItsGapStarted() {
+    emit(0, 20, "pay", "hold");
+    Gap silence = new Gap(1, "slow", List.of("capture"), at(1000), Gap.Reason.SILENT);
+    notice(new GapNotice.Opened(at(1000), silence));
+    emit(1500, 20, "pay", "release");
+    emit(4510, 20, "slow", "capture");
+    lateFrom(1200);
+    notice(new GapNotice.Ended(at(4510), 1, at(4510), true));
+    emit(15_000, 20, "pay", "release");
+
+    assertThat(
+            failures(
+                """
+                event hold(k: key) event capture(k: key) event release(k: key)
+                rule r per k {
+                  state start    { on hold -> open }
+                  state open     { on capture -> captured  on release -> released }
+                  state captured { on release -> both }
+                  state both     { after 3s -> done }
+                  state released { on release fail "twice" }
+                }
+                """))
+        .containsExactly("suspect 15000");
   }
 
   @Test

@@ -1,0 +1,160 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice.Opened;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an engine's {@link LateNews}, and keeps what that must say of the past. */
+final class Herald {
+  private final Engine engine;
+  private final Overhangs overhangs = new Overhangs();
+
+  /** By rule version. They outlive the versions, as violations do. */
+  private final Map<Integer, Sidetracks> sidetracks = new TreeMap<>();
+
+  Consumer<LateNews> listener = _ -> {};
+
+  Herald(Engine engine) {
+    this.engine = engine;
+  }
+
+  Sidetracks sidetracks(RuleVersion rule) {
+    return sidetracks.computeIfAbsent(rule.index(), _ -> new Sidetracks());
+  }
+
+  void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
+    if (byNs > LateNews.OTHERS_ERROR_NS) {
+      overhangs.add(rule.name(), timeNs, Value.later(timeNs, byNs));
+    }
+  }
+
+  /** Notes a lost or late event that can change an instance. Tell of it first. */
+  void dropped(Occasion.Event event, Stretch drop) {
+    sidetracks(event.route().rule()).dropped(event.binding(), drop.gap().fromNs(), drop.atNs());
+  }
+
+  private static int[] masks(RuleVersion rule) {
+    return rule.rule().triggers().stream().mapToInt(rule.rule()::mask).distinct().toArray();
+  }
+
+  /** Takes over the gaps of a version that is about to forget them. */
+  void stop(RuleVersion rule, Timeline gaps) {
+    sidetracks(rule).keepKeysIn(null);
+    gaps.coverage()
+        .forEach(gap -> sidetracks(rule).anyKey(gap.fromNs(), Math.min(gap.untilNs(), rule.untilNs())));
+  }
+
+  /** Takes a late event for a version that has stopped. */
+  void tellStopped(Occasion.Event event) {
+    Stretch late = Drops.of(event);
+    if (isNewsToStopped(event.route().rule(), Drops.span(event, late))) {
+      tell(event, late, null);
+      dropped(event, late);
+    }
+  }
+
+  void tellStopped(RuleVersion rule, GapNotice notice) {
+    Stretch news =
+        switch (notice) {
+          case Opened opened -> new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN);
+          case Stretch stretch -> stretch;
+          default -> null;
+        };
+    if (news != null && isNewsToStopped(rule, news)) {
+      Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
+      if (!Collections.disjoint(gap.types(), rule.eventNames())) {
+        tell(rule, new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()), null);
+        sidetracks(rule).anyKey(gap.fromNs(), rule.untilNs());
+      }
+    }
+  }
+
+  /** A version that has stopped has forgotten which gaps it allowed for, but a newer may know. */
+  private boolean isNewsToStopped(RuleVersion rule, Stretch span) {
+    RuleVersion newest = engine.program().rulesNamed(rule.name()).getLast();
+    return span.gap().fromNs() < rule.untilNs()
+        && span.untilNs() >= rule.fromNs()
+        && !(newest.fromNs() <= span.gap().fromNs()
+            && newest.untilNs() > span.atNs()
+            && newest.rule().triggers().containsAll(rule.rule().triggers()));
+  }
+
+  /** Tells of a late event, given the rule's gaps if it still knows them. */
+  void tell(Occasion.Event event, Stretch drop, @Nullable Timeline gaps) {
+    tell(event.route().rule(), event.binding(), Drops.span(event, drop), gaps);
+  }
+
+  /** Does the same for a gap that was announced late. */
+  void tell(RuleVersion rule, Stretch gap, @Nullable Timeline gaps) {
+    tell(rule, Binding.EMPTY, LateNews.widened(gap, 0, 0), gaps);
+  }
+
+  /**
+   * Verdicts keep no error bounds, so the worst that this shard has met since stands for those of
+   * their evidence. But a violation that is stamped before the news counts only if it may be later.
+   */
+  private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
+    long fromNs = span.gap().fromNs();
+    long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
+    long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
+    long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
+    // The step that started a timer may be far older than the bounds that the shard has met since.
+    long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
+    Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
+    long astrayNs = firstAstrayNs(rule, keys, wide.gap().fromNs(), gaps);
+    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs));
+  }
+
+  private long firstAstrayNs(RuleVersion rule, Binding keys, long lateNs, @Nullable Timeline gaps) {
+    long sinceNs = sidetracks(rule).sinceNs(lateNs);
+    long dropNs = sidetracks(rule).firstNs(masks(rule), keys, lateNs);
+    return gaps == null
+        ? dropNs
+        : gaps.coverage().stream()
+            .filter(gap -> gap.untilNs() >= sinceNs)
+            .mapToLong(Cause::fromNs)
+            .reduce(dropNs, Math::min);
+  }
+
+  void write(ByteWriter out) {
+    overhangs.write(out);
+    out.writeVarint(sidetracks.size());
+    sidetracks.forEach((rule, own) -> {
+      out.writeVarint(rule);
+      own.write(out);
+    });
+  }
+
+  /** Adds what {@link #write} wrote to what is here. */
+  void read(ByteReader in) {
+    overhangs.read(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      sidetracks.computeIfAbsent(in.readCount(), _ -> new Sidetracks()).read(in);
+    }
+  }
+
+  /** Allows for anything in the past of a version whose snapshot an earlier release made. */
+  void forget(RuleVersion rule, boolean hadDoubt) {
+    long cutNs = engine.cutNs(rule.index());
+    if (cutNs > Presumption.BEGINNING_NS) {
+      overhangs.add(
+          rule.name(), Presumption.BEGINNING_NS, Value.later(cutNs, Protocol.MAX_ERROR_NS));
+    }
+    if (hadDoubt) {
+      sidetracks(rule).pass(cutNs, false);
+      sidetracks(rule).anyKey(Presumption.BEGINNING_NS, cutNs);
+    }
+  }
+}
