@@ -231,7 +231,8 @@ final class Case {
   Belief[] afterEarlier(Cause coming, Step step, Occasion.Event event) {
     long timeNs = event.timeNs();
     Drift drift =
-        new Drift(shape, binding.mask(), coming.types(), timeNs, event.latestNs(), event.latestNs() - 1);
+        new Drift(
+            shape, binding.mask(), coming.types(), timeNs, event.latestNs(), event.latestNs() - 1);
     Case other = new Case(shape, binding, base, drift.visit(possible), timeNs);
     other.take(step, false);
     return other.possible;

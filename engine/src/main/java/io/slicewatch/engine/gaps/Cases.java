@@ -9,7 +9,6 @@ import io.slicewatch.engine.gaps.Case.TimerListener;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import io.slicewatch.rules.program.Timer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -204,15 +203,16 @@ final class Cases {
   }
 
   /**
-   * Does the same for a step whose time may be off. With the errors of the steps before it, it is as
-   * if each gap were wider.
+   * Does the same for a step whose time may be off. With the errors of the steps before it, it is
+   * as if each gap were wider.
    */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
-    
+
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null
-            ? presume(binding, row, timeNs, errorNs) : peek(above, timeNs, errorNs).extendedTo(binding);
+            ? presume(binding, row, timeNs, errorNs)
+            : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);

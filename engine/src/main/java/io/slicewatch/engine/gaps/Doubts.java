@@ -69,7 +69,6 @@ public final class Doubts implements GapHooks {
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
-  
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
   public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
@@ -418,7 +417,9 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(editions.current(rule.index()), engine, sink, room, ledger, herald.sidetracks(rule));
+      tracker =
+          new Tracker(
+              editions.current(rule.index()), engine, sink, room, ledger, herald.sidetracks(rule));
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }

@@ -53,7 +53,8 @@ final class Herald {
   void stop(RuleVersion rule, Timeline gaps) {
     sidetracks(rule).keepKeysIn(null);
     gaps.coverage()
-        .forEach(gap -> sidetracks(rule).anyKey(gap.fromNs(), Math.min(gap.untilNs(), rule.untilNs())));
+        .forEach(
+            gap -> sidetracks(rule).anyKey(gap.fromNs(), Math.min(gap.untilNs(), rule.untilNs())));
   }
 
   /** Takes a late event for a version that has stopped. */

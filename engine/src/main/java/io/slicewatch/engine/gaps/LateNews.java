@@ -18,7 +18,8 @@ import java.util.Map;
  * @param astrayNs from then on, a drop or a gap may have made their instances other than evidence
  *     shows
  */
-public record LateNews(String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs) {
+public record LateNews(
+    String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs) {
   /**
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.

@@ -115,7 +115,12 @@ final class Lull {
 
   private boolean hasOneKindOfPart() {
     RuleShape shape = cases.shape();
-    return Arrays.stream(shape.writers).filter(trigger -> !shape.isFull(trigger)).map(shape::mask).distinct().count() == 1;
+    return Arrays.stream(shape.writers)
+            .filter(trigger -> !shape.isFull(trigger))
+            .map(shape::mask)
+            .distinct()
+            .count()
+        == 1;
   }
 
   private long untilNs(Binding binding) {

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,8 @@ final class Marker {
     }
 
     static Left read(ByteReader in) {
-      return new Left(in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong(), in.readVarint());
+      return new Left(
+          in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong(), in.readVarint());
     }
   }
 
@@ -218,7 +219,9 @@ final class Marker {
       states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
-    put(doubt.binding, new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
+    put(
+        doubt.binding,
+        new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
@@ -279,7 +282,8 @@ final class Marker {
     long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
     long news = left.states & ~presumed;
     // A timer that it started may fire so much later, as the step that it races with sees it.
-    long latestNs = left.errorNs == 0 ? timeNs : Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
+    long latestNs =
+        left.errorNs == 0 ? timeNs : Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
     long expiryNs = Value.later(latestNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(latestNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {
@@ -297,7 +301,9 @@ final class Marker {
             expiryNs,
             Math.max(expiryNs, limitNs),
             Math.min(left.fromNs, timeNs),
-            rowState, noted, left.errorNs));
+            rowState,
+            noted,
+            left.errorNs));
   }
 
   /** Whether doubt began before the gaps on account of which lasting states are presumed. */

@@ -34,7 +34,14 @@ final class Marks {
    * @param states what the true instance was in just after, unless it was just like the row
    * @param errorNs the worst error bound of the steps that it stands for
    */
-  record Mark(long timeNs, long expiryNs, long limitNs, long fromNs, int rowState, long states, long errorNs) {}
+  record Mark(
+      long timeNs,
+      long expiryNs,
+      long limitNs,
+      long fromNs,
+      int rowState,
+      long states,
+      long errorNs) {}
 
   /**
    * The last event that had this partial binding. No row is visited for it.
@@ -94,7 +101,8 @@ final class Marks {
     }
     // Once it has lapsed, no window that is widened later may bring it back.
     long limitNs = expiryNs < timeNs ? expiryNs : mark.limitNs;
-    return new Mark(mark.timeNs, expiryNs, limitNs, mark.fromNs, mark.rowState, mark.states, mark.errorNs);
+    return new Mark(
+        mark.timeNs, expiryNs, limitNs, mark.fromNs, mark.rowState, mark.states, mark.errorNs);
   }
 
   private boolean isInGap(long markedNs, long expiryNs) {
@@ -229,7 +237,9 @@ final class Marks {
         expiryNs,
         limitNs,
         timeNs - in.readVarint(),
-        (int) in.readSigned(), in.readVarint(), readError(in));
+        (int) in.readSigned(),
+        in.readVarint(),
+        readError(in));
   }
 
   /** Earlier releases stored none, so it is the largest that a source has by default. */

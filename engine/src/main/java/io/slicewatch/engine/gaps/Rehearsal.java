@@ -1,12 +1,12 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class Replay {
   private record Item(long timeNs, @Nullable Beat beat, @Nullable Mark mark, int trigger) {}
 
   private final RuleShape shape;
-  
+
   private final Presumption presumption;
   private final Standing standing;
   private final Binding binding;
@@ -61,7 +61,6 @@ final class Replay {
     // Without marks of partial events, strays may have moved an instance that nobody saw.
     Binding followed = shape.isFlat() ? binding : binding.project(seen);
     this.walk = new Case(shape, followed, above, above.clone(), standing.fromNs());
-    
   }
 
   /** Adds the last events that had a part of a flat rule's binding. */
@@ -103,7 +102,8 @@ final class Replay {
     timeline = isLast ? exact.widened(stepsErrorNs) : wide;
     walk.leeway = Leeway.NONE.withError(isLast ? stepsErrorNs : marginNs);
     Belief[] beliefs = beliefsAt(timeNs, marginNs, row);
-    Arrays.setAll(presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
+    Arrays.setAll(
+        presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
     presumed.leeway = presumed.leeway.withError(marginNs);
   }
 

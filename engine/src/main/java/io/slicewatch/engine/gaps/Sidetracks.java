@@ -1,12 +1,12 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Objects;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * after that doubt has ended. Evidence tells of the row alone, and a late event may have mattered
  * only on the other way.
  *
- * <p>What a drop or a gap did is over once the rule has no doubt left. The keys of the latest drops are
- * kept for an hour. The others count for every key, which only withdraws more.
+ * <p>What a drop or a gap did is over once the rule has no doubt left. The keys of the latest drops
+ * are kept for an hour. The others count for every key, which only withdraws more.
  */
 final class Sidetracks {
   private static final int MOST_KEYS = 1000;
   private static final long KEPT_FOR_NS = 3_600_000_000_000L;
+
   /** The earliest time of some drops or gaps, and the latest at which one acted. */
   private record Span(long fromNs, long untilNs) {
     static final Span NONE = new Span(Long.MAX_VALUE, Long.MIN_VALUE);
@@ -121,7 +122,8 @@ final class Sidetracks {
   }
 
   /**
-   * Returns the time of the first drop or gap that some late events may have met, or the end of time.
+   * Returns the time of the first drop or gap that some late events may have met, or the end of
+   * time.
    *
    * @param masks those of all the rule's events
    * @param late their keys, or none if those are not known
@@ -129,7 +131,11 @@ final class Sidetracks {
   long firstNs(int[] masks, Binding late, long lateNs) {
     long sinceNs = sinceNs(lateNs);
     List<Span> met = new ArrayList<>(List.of(everyKey));
-    if (recent == null || !Arrays.stream(masks).allMatch(mask -> RuleShape.inside(mask, late.mask()) || (late.mask() != 0 && RuleShape.inside(late.mask(), mask)))) {
+    if (recent == null
+        || !Arrays.stream(masks)
+            .allMatch(mask ->
+                RuleShape.inside(mask, late.mask())
+                    || (late.mask() != 0 && RuleShape.inside(late.mask(), mask)))) {
       met.add(allDrops);
     } else {
       Arrays.stream(masks).forEach(mask -> met.add(dropsOf(late.project(mask))));

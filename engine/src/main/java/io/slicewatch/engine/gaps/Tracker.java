@@ -40,7 +40,6 @@ final class Tracker {
   /** The keys of {@link #sidetracks}, which bear on withdrawals alone, and so not on the digest. */
   private final BindingMap dropKeys;
 
-
   /**
    * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
    * program change.
@@ -53,7 +52,13 @@ final class Tracker {
   /** The row whose timer was shown last. If that fails, it is still as it was. */
   private @Nullable Instance dueRow;
 
-  Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger, Sidetracks sidetracks) {
+  Tracker(
+      RuleVersion rule,
+      Engine engine,
+      VerdictSink sink,
+      Room room,
+      Ledger ledger,
+      Sidetracks sidetracks) {
     this.sidetracks = sidetracks;
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
@@ -233,7 +238,7 @@ final class Tracker {
           doubt.allowForGapsAround(timeline, event);
           losses.allowForLateEventsAround(doubt, event);
         }
-        
+
         cases.keep(doubt, timeNs);
       });
     }

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Finds the failures that gaps leave as they are, though some of those unsettle the order. Such a
  * gap moves only its own events. If these cannot change the instance, and the failing one is not
- * among them or meets one state all through the gap, it fails wherever they lie. A {@link Rehearsal} counts on the same.
+ * among them or meets one state all through the gap, it fails wherever they lie. A {@link
+ * Rehearsal} counts on the same.
  */
 final class Unmoved {
   private Unmoved() {}
@@ -18,7 +19,8 @@ final class Unmoved {
   static boolean failsAnyway(Cases cases, Binding binding, Occasion step, Cause hidden) {
     List<Stretch> gaps = cases.timeline.blamedFor(hidden, Integer.MAX_VALUE);
     if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))
-        || gaps.stream().anyMatch(gap -> mayMoveAll(gap.gap()) || mayHaveMoved(gap, step, Gap.Reason.CLOCK))) {
+        || gaps.stream()
+            .anyMatch(gap -> mayMoveAll(gap.gap()) || mayHaveMoved(gap, step, Gap.Reason.CLOCK))) {
       return false;
     }
     RuleShape shape = cases.shape();

@@ -199,7 +199,9 @@ class DoubtLifetimeTest {
     assertThat(failures(LEASED)).containsExactly("violation " + MONTH);
   }
 
-  /** Only a hidden lease ignores the first grant, and so takes the second. The beats go on with it. */
+  /**
+   * Only a hidden lease ignores the first grant, and so takes the second. The beats go on with it.
+   */
   @Test
   void butNotWhereItsOwnEventsTakeOverFromTheBeats() {
     gap(Gap.Reason.DIED, 0, 1, 0, "grant");

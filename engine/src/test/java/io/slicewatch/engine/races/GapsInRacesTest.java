@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -336,7 +336,9 @@ final class GapsInRacesTest extends StampedScenarios {
     assertThat(failures(DOOR)).containsExactly("suspect 5000", "suspect 6000");
   }
 
-  /** Only after a hidden capture did the release start a timer, which ends as the source returns. */
+  /**
+   * Only after a hidden capture did the release start a timer, which ends as the source returns.
+   */
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aLateEventMayComeWithinTheBoundsOfADeadlineThatOnlyItsGapStarted() {
