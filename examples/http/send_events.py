@@ -51,7 +51,7 @@ class Source:
             except urllib.error.HTTPError as refusal:
                 if refusal.code != 429 and refusal.code < 500:
                     return refusal.code, json.load(refusal)
-                time.sleep(int(refusal.headers.get("Retry-After", 1)))
+                time.sleep(max(0.1, int(refusal.headers.get("Retry-After", 1))))
             except (OSError, http.client.HTTPException):
                 time.sleep(0.1)
             self.node = next(self.nodes)

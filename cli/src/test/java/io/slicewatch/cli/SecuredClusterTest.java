@@ -180,6 +180,31 @@ class SecuredClusterTest {
   }
 
   @Test
+  void norDoesOneThatWasDrainedMeanwhile() throws IOException {
+    ClusterClient admin = startCluster(3);
+    Path stolen = issue("admin");
+    String endpoint = "127.0.0.1:" + (port + 2);
+    JsonNode last =
+        admin
+            .status()
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("endpoint").asString().equals(endpoint))
+            .findAny()
+            .orElseThrow();
+    nodes.getLast().destroyForcibly().onExit().join();
+    admin.call("POST", "/v1/nodes/drain", Map.of("node", last.path("id").asInt()));
+    eventually(admin::status, status -> status.path("nodes").size() == 2);
+    revoke(stolen);
+
+    startNode(2, "--join=" + cluster);
+    ClusterClient thief = new ClusterClient(List.of(endpoint), stolen);
+    eventually(() -> thief.isReadyOrDrained(endpoint), knows -> knows);
+
+    assertThatThrownBy(thief::status).hasMessageContaining("has been drained");
+  }
+
+  @Test
   void aNodeThatCannotAskTheControllerTakesNoOrderThatCouldBeCarriedOutLater() throws IOException {
     ClusterClient admin = startCluster(3);
     nodes.subList(1, 3).forEach(node -> node.destroyForcibly().onExit().join());

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.lane.PostDesk;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -175,6 +176,36 @@ class UpAndNodeTest {
 
     assertThat(start("up", "--data", folder.toString()).inputReader().readLine())
         .startsWith("ready");
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDrainedNodeIsNotHealthyAndKeepsNoClientWaiting() throws IOException {
+    int port = LocalCluster.freePorts(3);
+    Process up = start("up", "--data", folder.toString(), "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    slicewatch("node", "drain", "2", "--cluster", "127.0.0.1:" + port).outIfOk();
+
+    eventually(
+        () -> answerTo(port + 2, "GET /readyz HTTP/1.0\r\n\r\n"),
+        answer -> answer.contains("has been drained"));
+
+    assertThat(answerTo(port + 2, "GET /healthz HTTP/1.0\r\n\r\n")).contains(" 503 ");
+    assertThat(
+            answerTo(
+                port + 2,
+                "POST /v1/events HTTP/1.0\r\nContent-Length: 13\r\n\r\n{\"event\":\"a\"}"))
+        .contains(" 503 ")
+        .containsIgnoringCase("Retry-After: 0");
+  }
+
+  private static String answerTo(int port, String request) {
+    try (Socket client = connectAtOnce(port)) {
+      client.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(client.getInputStream().readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

@@ -39,12 +39,13 @@ final class Revocations {
     if (guard.revoke(TokenRoutes.revokedIn(map.settings()))) {
       listeners.closeRevoked(guard);
     }
-    hasHeard = true;
+    hasHeard = map.member(cluster.node()) != null;
   }
 
   /**
    * Comes before a request's token is checked for the last time. A node may have been down or
-   * paused when the token was revoked, so for an order it first asks the controller.
+   * paused when the token was revoked, so for an order it first asks the controller. A drained node
+   * hears of no revocations, and so serves nobody.
    */
   void catchUp(Route route) {
     if (route.role() == Role.ADMIN) {
@@ -58,7 +59,7 @@ final class Revocations {
     } else if (hasHeard) {
       return;
     }
-    Reply.NodeView view = cluster.view();
+    Reply.NodeView view = cluster.memberView();
     if (view.map() != null && view.services() != null) {
       follow(view.map());
     } else if (!RECOVERY_PATHS.contains(route.path())) {

@@ -66,8 +66,10 @@ public final class ClusterAccess {
    */
   public void awaitStart() {
     while (isStarting) {
+      String notReady = view().notReady();
       if (System.nanoTime() - startedNs > PostDesk.START_PATIENCE.toNanos()
-          || view().notReady() == null) {
+          || notReady == null
+          || notReady.equals(Reply.NodeView.DRAINED)) {
         isStarting = false;
       } else {
         LockSupport.parkNanos(MAP_CHECK.toNanos());
@@ -75,9 +77,21 @@ public final class ClusterAccess {
     }
   }
 
+  /**
+   * The view of a node that has not been drained. No lane hears of the posts that a drained one
+   * turns away, so their clients must not be kept waiting.
+   */
+  public Reply.NodeView memberView() {
+    Reply.NodeView view = view();
+    if (Reply.NodeView.DRAINED.equals(view.notReady())) {
+      throw HttpFailure.elsewhere(Reply.NodeView.DRAINED);
+    }
+    return view;
+  }
+
   /** The view of a node that thinks that events can be accepted. */
   public Reply.NodeView readyView() {
-    Reply.NodeView view = view();
+    Reply.NodeView view = memberView();
     if (view.notReady() != null) {
       throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
     }

@@ -32,9 +32,9 @@ final class StatusRoutes {
         Route.open("/readyz", _ -> readiness()));
   }
 
-  /** The process runs, and its agent answers. */
+  /** The process runs as a member, and its agent answers. */
   private Answer health() {
-    var _ = cluster.view();
+    var _ = cluster.memberView();
     return Answer.json(Map.of("healthy", true));
   }
 

@@ -9,17 +9,20 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Runs the couriers that this node should. Verdicts are delivered by the verdict log's primary, and
  * so delivery fails over with it. Troubles are watched by every voter, since the trouble may be
- * that the others are gone. Two couriers for one destination, for a moment, only repeat a
+ * that the others are gone. One that has reported that goes on after it has lost its vote. Two couriers for one destination, for a moment, only repeat a
  * notification.
  */
 public final class Couriers {
+  private record Running(Thread thread, TroubleWatch watch) {}
+
   private final ClusterAccess cluster;
   private final String console;
-  private final Map<Destination, Thread> running = new HashMap<>();
+  private final Map<Destination, Running> running = new HashMap<>();
 
   /** Alerts link to the console at this address, which has no path. */
   public Couriers(ClusterAccess cluster, String console) {
@@ -37,37 +40,46 @@ public final class Couriers {
     if (map.logs().isEmpty()) {
       return;
     }
-    boolean primary = map.log(LogChain.VERDICTS).primary().node() == cluster.node();
-    boolean voter = map.voters().contains(cluster.node());
-    List<Destination> wanted =
-        (primary || voter ? Destination.allIn(map.settings()) : List.<Destination>of())
-            .stream()
-                .filter(destination ->
-                    destination.topic() == Destination.Topic.TROUBLES ? voter : primary)
-                .toList();
-    serve(wanted, map.settings().clusterId());
+    serve(wanted(map, cluster.node(), this::hasStoodIn), map.settings().clusterId());
+  }
+
+  /** The destinations that a node serves. */
+  static List<Destination> wanted(ClusterMap map, int node, Predicate<Destination> hasStoodIn) {
+    LogChain verdicts = map.findLog(LogChain.VERDICTS);
+    boolean primary = verdicts != null && verdicts.primary().node() == node;
+    boolean voter = map.voters().contains(node);
+    return Destination.allIn(map.settings()).stream()
+        .filter(destination ->
+            destination.topic() == Destination.Topic.TROUBLES
+                ? voter || (map.member(node) != null && hasStoodIn.test(destination))
+                : primary)
+        .toList();
+  }
+
+  private boolean hasStoodIn(Destination destination) {
+    Running courier = running.get(destination);
+    return courier != null && courier.watch.hasStoodIn();
   }
 
   private void serve(List<Destination> wanted, long id) {
-    running.forEach((destination, thread) -> {
+    running.forEach((destination, courier) -> {
       if (!wanted.contains(destination)) {
-        thread.interrupt();
+        courier.thread.interrupt();
       }
     });
     running.keySet().retainAll(wanted);
     String clusterId = HexFormat.of().toHexDigits(id);
-    for (Destination destination : wanted) {
-      running.computeIfAbsent(
-          destination,
-          _ ->
-              Thread.ofVirtual()
-                  .name("courier-" + destination)
-                  .start(
-                      new Courier(
-                          VerdictLog.of(cluster),
-                          destination,
-                          () -> Receiver.of(destination, clusterId, console),
-                          new TroubleWatch(cluster)::look)));
-    }
+    wanted.forEach(destination -> running.computeIfAbsent(destination, _ -> start(destination, clusterId)));
+  }
+
+  private Running start(Destination destination, String clusterId) {
+    TroubleWatch watch = new TroubleWatch(cluster);
+    Courier courier =
+        new Courier(
+            VerdictLog.of(cluster),
+            destination,
+            () -> Receiver.of(destination, clusterId, console),
+            watch::look);
+    return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }
 }

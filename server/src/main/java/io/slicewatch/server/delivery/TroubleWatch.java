@@ -27,8 +27,15 @@ final class TroubleWatch {
   /** It has reported for want of a leader. One that returns may never have known those troubles. */
   private boolean standsIn;
 
+  private volatile boolean hasStoodIn;
+
   TroubleWatch(ClusterAccess cluster) {
     this.cluster = cluster;
+  }
+
+  /** Whether it has told of troubles that nobody else may know, and so can end. */
+  boolean hasStoodIn() {
+    return hasStoodIn;
   }
 
   Look look() {
@@ -43,6 +50,9 @@ final class TroubleWatch {
             nowNanos - firstSeenNanos.computeIfAbsent(id, _ -> nowNanos) < PATIENCE.toNanos());
     boolean reports = standsIn || (findings.leader() == null && !present.isEmpty());
     standsIn = reports && !present.isEmpty();
+    if (standsIn) {
+      hasStoodIn = true;
+    }
     reports |= findings.leader() != null && findings.leader() == cluster.node();
     return new Look(List.copyOf(present.values()), reports);
   }

@@ -10,6 +10,7 @@ public final class HttpFailure extends RuntimeException {
 
   private final int status;
   private final transient Map<String, Object> details;
+  private int retryAfterSeconds = 1;
 
   public HttpFailure(int status, String message) {
     this(status, message, Map.of());
@@ -31,6 +32,13 @@ public final class HttpFailure extends RuntimeException {
     return new HttpFailure(503, message);
   }
 
+  /** Only another node can answer, so the client gains nothing by waiting. */
+  public static HttpFailure elsewhere(String message) {
+    HttpFailure failure = unavailable(message);
+    failure.retryAfterSeconds = 0;
+    return failure;
+  }
+
   int status() {
     return status;
   }
@@ -41,7 +49,7 @@ public final class HttpFailure extends RuntimeException {
     body.putAll(new TreeMap<>(details));
     Answer answer = Answer.json(status, body);
     return switch (status) {
-      case 429, 503 -> answer.with("Retry-After", 1);
+      case 429, 503 -> answer.with("Retry-After", retryAfterSeconds);
       case 401 -> answer.with("WWW-Authenticate", "Bearer");
       default -> answer;
     };
