@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 /**
  * Runs the couriers that this node should. Verdicts are delivered by the verdict log's primary, and
  * so delivery fails over with it. Troubles are watched by every voter, since the trouble may be
- * that the others are gone. One that has reported that goes on after it has lost its vote. Two couriers for one destination, for a moment, only repeat a
- * notification.
+ * that the others are gone. One that has reported that goes on after it has lost its vote. Two
+ * couriers for one destination, for a moment, only repeat a notification.
  */
 public final class Couriers {
   private record Running(Thread thread, TroubleWatch watch) {}
@@ -69,7 +69,8 @@ public final class Couriers {
     });
     running.keySet().retainAll(wanted);
     String clusterId = HexFormat.of().toHexDigits(id);
-    wanted.forEach(destination -> running.computeIfAbsent(destination, _ -> start(destination, clusterId)));
+    wanted.forEach(
+        destination -> running.computeIfAbsent(destination, _ -> start(destination, clusterId)));
   }
 
   private Running start(Destination destination, String clusterId) {
