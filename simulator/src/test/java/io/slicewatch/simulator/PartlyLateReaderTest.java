@@ -9,7 +9,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -87,7 +87,8 @@ final class Commutation {
       computingObservers.set(
           trigger,
           observers.get(trigger)
-              && lines.stream().anyMatch(on -> on.guard() != null && Expr.hasArithmetic(on.guard())));
+              && lines.stream()
+                  .anyMatch(on -> on.guard() != null && Expr.hasArithmetic(on.guard())));
       fieldless.set(
           trigger, lines.stream().noneMatch(on -> Formulas.effectReads(on, Expr.FieldRef.class)));
       timeReaders.set(
@@ -154,7 +155,9 @@ final class Commutation {
     return observers.get(trigger);
   }
 
-  /** Whether a trigger is an observer with arithmetic, which freezes an instance if it overflows. */
+  /**
+   * Whether a trigger is an observer with arithmetic, which freezes an instance if it overflows.
+   */
   boolean computes(int trigger) {
     return computingObservers.get(trigger);
   }

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.races;
 
-import java.util.ArrayList;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

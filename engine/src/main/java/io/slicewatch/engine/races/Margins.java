@@ -244,7 +244,9 @@ final class Margins {
    */
   boolean mayMeetOverflow(int index, InstanceState met) {
     IntPredicate overflows =
-        i -> steps.commutation.computes(slice.get(i).trigger()) && steps.overflows(slice.get(i), met);
+        i ->
+            steps.commutation.computes(slice.get(i).trigger())
+                && steps.overflows(slice.get(i), met);
     return met.isLive()
         && !isOfOneSource
         && triggers.stream().anyMatch(steps.commutation::computes)

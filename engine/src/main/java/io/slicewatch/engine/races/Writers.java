@@ -120,11 +120,15 @@ final class Writers {
         i < events.size()
             && last < limit
             && floorsNs[i] < event.span().lastNs()
-            && (!rivals.isEmpty() || i < freezing.length() || floorsNs[i] <= Math.max(nearNs, missedNs));
+            && (!rivals.isEmpty()
+                || i < freezing.length()
+                || floorsNs[i] <= Math.max(nearNs, missedNs));
         i++) {
       SliceEvent later = events.get(i);
       if ((!followers.covers(later)
-              && (rivals.get(later.trigger()) || freezing.get(i) || later.span().firstNs() <= missedNs))
+              && (rivals.get(later.trigger())
+                  || freezing.get(i)
+                  || later.span().firstNs() <= missedNs))
           || later.span().lastNs() <= nearNs) {
         last = i;
       }

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.wire.Tags;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,12 +1,11 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.program.Route;
-import io.slicewatch.engine.Binding;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
@@ -14,6 +13,7 @@ import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -239,7 +239,8 @@ final class EveryTruthPropertyTest {
         .filter(slice -> ruleOf(trace, slice).routes().stream().anyMatch(Route::isReader))
         .forEach(slice -> {
           RuleVersion rule = ruleOf(trace, slice);
-          RacingShards cut = trace.shards(3).cutInside(rule.index(), Binding.of(rule, slice.binding));
+          RacingShards cut =
+              trace.shards(3).cutInside(rule.index(), Binding.of(rule, slice.binding));
           assertThat(trace.verdicts(cut))
               .as(describe(trace, slice, whole, ""))
               .containsExactlyInAnyOrderElementsOf(whole);

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** An event that only tests an instance still freezes it, if its arithmetic overflows. */

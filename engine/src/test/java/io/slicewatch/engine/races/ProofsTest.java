@@ -1,10 +1,10 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Binding;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;

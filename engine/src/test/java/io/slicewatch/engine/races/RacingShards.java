@@ -139,7 +139,8 @@ final class RacingShards {
   RacingShards cutInside(int rule, Binding binding) {
     PositionRange key = binding.range(program, program.rule(rule));
     long middle = key.first() + ((key.last() - key.first()) >>> 1);
-    for (PositionRange half : List.of(PositionRange.ALL.below(middle), PositionRange.ALL.from(middle))) {
+    for (PositionRange half :
+        List.of(PositionRange.ALL.below(middle), PositionRange.ALL.from(middle))) {
       Shard shard = new Shard(half, 0);
       shard.runTo(log.size(), Long.MAX_VALUE);
       finish(shard);
