@@ -16,4 +16,6 @@ State: fixed
 **Bindings that a gap has touched, or that have no row.** For them the failing event's bound still widened every gap at both ends. The replay now widens gaps by the bounds of the steps that it plays. If the
 event is after all of those even at its earliest, its own bound counts only against deadlines, and against gaps that start within it. `GapsInRacesTest.norDoesItForABindingThatTheGapHasTouched` fails without that.
 
+The first form of this read the steps of a row that had overflowed, which has none, and threw. The new property test of late events found that, and `LateFailuresTest.aLateEventMayMeetAnInstanceThatOverflowedInAGap` shows it.
+
 A rule with parent instances, or one that reads the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.

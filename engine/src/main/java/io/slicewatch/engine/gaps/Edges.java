@@ -27,6 +27,9 @@ final class Edges {
   /** The hidden events that may have spared a step, and those of their gaps that start after it. */
   record Sparing(Cause cause, List<Stretch> coming) {}
 
+  /** How long after its stamp a step, or one that races with it, may truly have come. */
+  static final long MOST_OVERHANG_NS = 3L * Protocol.MAX_ERROR_NS;
+
   private final Cases cases;
   private final Ledger ledger;
   private final Supplier<RaceFacts> races;
@@ -273,6 +276,15 @@ final class Edges {
   boolean awaitsGap(Cause cause, long nowNs) {
     return cause.untilNs() > nowNs
         && saving(nowNs, cause.untilNs()).stream().anyMatch(gap -> causeIn(gap).overlaps(cause));
+  }
+
+  /** The time by which a failure had truly happened, at this step or at one that races with it. */
+  long failedByNs(Binding binding, Occasion step) {
+    boolean races =
+        step instanceof Occasion.Event event
+            ? hasRaced(binding, event)
+            : races().meetsOthers(step.id(VIOLATION, binding));
+    return races ? Value.later(step.timeNs(), MOST_OVERHANG_NS) : latestNs(binding, step);
   }
 
   private long latestNs(Binding binding, Occasion step) {

@@ -24,7 +24,12 @@ final class HeldBack {
   private static final long WAIT_FOR_DISMISSAL_NS = 86_400_000_000_000L;
   private static final int ID_PARAMETER = 1 << Rule.MAX_PARAMETERS;
 
-  private record Held(Binding key, long timeNs, Cause cause) {}
+  private record Held(Binding key, long timeNs, Cause cause) {
+    /** No later event can have prevented it. Its cause reaches as far as its error bounds do. */
+    long latestNs() {
+      return Math.clamp(cause.untilNs(), timeNs, Value.later(timeNs, Edges.MOST_OVERHANG_NS));
+    }
+  }
 
   private final BindingMap map;
   private final Timeline timeline;
@@ -57,7 +62,7 @@ final class HeldBack {
   /** Drops the violations that a late event may have prevented. */
   void forget(Binding event, long eventNs) {
     for (Binding key : map.containing(event)) {
-      if (head(key, value(key)).timeNs >= eventNs) {
+      if (head(key, value(key)).latestNs() >= eventNs) {
         map.remove(key);
       }
     }
@@ -65,7 +70,7 @@ final class HeldBack {
 
   /** Lets a gap that was announced after its time hold back the violations from then on, too. */
   void alsoHoldFor(Cause lateNews) {
-    for (Held held : select(each -> each.timeNs >= lateNews.fromNs())) {
+    for (Held held : select(each -> each.latestNs() >= lateNews.fromNs())) {
       Held wider = new Held(held.key, held.timeNs, held.cause.join(lateNews));
       put(wider, verdictBytes(value(held.key)), held.timeNs);
     }

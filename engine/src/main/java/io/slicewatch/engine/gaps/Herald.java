@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -103,19 +105,36 @@ final class Herald {
   }
 
   /**
-   * Verdicts keep no error bounds, so the worst that this shard has met since stands for those of
-   * their evidence. But a violation that is stamped before the news counts only if it may be later.
+   * Verdicts keep no error bounds, so the worst that this shard has met since, or that a timer can
+   * have had from its start, stands for those of their evidence. But a violation that is stamped before the news counts only if it may be later.
    */
   private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
-    long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
+    long sinceNs = Times.plus(Times.plus(fromNs, -Protocol.MAX_ERROR_NS), -timedForNs(rule));
     long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
-    // The step that started a timer may be far older than the bounds that the shard has met since.
+    
     long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
     Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
     long astrayNs = firstAstrayNs(rule, keys, wide.gap().fromNs(), gaps);
     listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs));
+  }
+
+  /** For how long a deadline can have the bound of the event that led to it. */
+  private static long timedForNs(RuleVersion rule) {
+    long[] staysNs = Stays.longestNs(rule.rule());
+    long longestNs = 0;
+    for (int state = 0; state < staysNs.length; state++) {
+      Timer timer = rule.timer(state);
+      boolean isFollowed =
+          Arrays.stream(timer.lines())
+              .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
+      if (isFollowed || timer.isComputed()) {
+        return Timer.NEVER;
+      }
+      longestNs = Math.max(longestNs, timer.exists() ? staysNs[state] : 0);
+    }
+    return longestNs;
   }
 
   private long firstAstrayNs(RuleVersion rule, Binding keys, long lateNs, @Nullable Timeline gaps) {

@@ -93,6 +93,7 @@ final class Judge implements Case.TimerListener {
           decision,
           doubt.binding,
           draft(id, doubt.binding, occasion.timeNs(), evidence),
+          occasion,
           edges.sparing(doubt.binding, occasion));
     }
     doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;
@@ -311,7 +312,7 @@ final class Judge implements Case.TimerListener {
       if (sparing == null && isUnmoved(decided, binding, step)) {
         decided = exact;
       }
-      carryOut(decided, binding, afterDrops(violation, decided), sparing);
+      carryOut(decided, binding, afterDrops(violation, decided), step, sparing);
     }
   }
 
@@ -378,7 +379,7 @@ final class Judge implements Case.TimerListener {
   }
 
   private void carryOut(
-      Decision decided, Binding binding, Verdict draft, Edges.@Nullable Sparing sparing) {
+      Decision decided, Binding binding, Verdict draft, Occasion step, Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     if (cases.abandoned.has(binding)) {
@@ -405,7 +406,8 @@ final class Judge implements Case.TimerListener {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
         coming.stream().limit(MAX_GAPS_NAMED).forEach(gaps::add);
         if (isHeld && gaps.stream().noneMatch(Judge::heldEvents)) {
-          heldBack.hold(binding, violation, cause);
+          long untilNs = Math.max(cause.untilNs(), edges.failedByNs(binding, step));
+          heldBack.hold(binding, violation, new Cause(cause.types(), cause.fromNs(), untilNs));
         }
       }
       String reason = Explanations.reason(gaps) + note;

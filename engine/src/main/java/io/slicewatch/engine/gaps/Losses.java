@@ -69,6 +69,7 @@ final class Losses {
     boolean hasRival = edges.hasRival(event.binding(), event);
     edges.inAnyOrder(doubt, event, hasRival, () -> take(doubt, step, event, drop));
     doubt.allowForGapsAround(cases.timeline, event);
+    allowForLateEventsAround(doubt, event);
     Cause coming = edges.startWithin(event.timeNs(), event.latestNs());
     if (coming != null && cases.shape().isWriter(step.trigger())) {
       doubt.blur(cases.shape().mask(step.trigger()), coming);
@@ -108,12 +109,8 @@ final class Losses {
 
   /** An event that may have come before a late one settles nothing that the late one left open. */
   void allowForLateEventsAround(Case doubt, Occasion.Event event) {
-    for (Stretch drop : doubt.drops) {
-      if (drop.gap().reason() == Gap.Reason.LATE
-          && event.earliestNs() <= LateNews.widened(drop, 0, 0).untilNs()) {
-        admit(doubt, cases.shape().mask(event.route().trigger()), false);
-        return;
-      }
+    if (!doubt.drops.isEmpty() && event.earliestNs() < doubt.leeway.lateNs()) {
+      admit(doubt, cases.shape().mask(event.route().trigger()), false);
     }
   }
 
@@ -122,8 +119,10 @@ final class Losses {
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     long eventNs = drop.gap().fromNs();
+    long latestNs = eventNs + event.latestNs() - event.timeNs();
     boolean wasAllowedFor =
-        cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
+        latestNs <= event.timeNs()
+            && cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
     if (shape.isWriter(trigger)) {
       judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
     }
@@ -139,6 +138,7 @@ final class Losses {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
             admit(doubt, shape.mask(trigger), wasAllowedFor);
+            doubt.leeway = doubt.leeway.lateUntil(latestNs);
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);
@@ -153,6 +153,11 @@ final class Losses {
           }
           keep(doubt, event);
         });
+    if (!pins
+        && !shape.isScope(shape.mask(trigger))
+        && hindsight.mayHaveMattered(event.binding(), event, eventNs)) {
+      judge.concerns(cases.fromRows(event.binding(), null, event.timeNs()), null, null, null, event, drop);
+    }
   }
 
   /**

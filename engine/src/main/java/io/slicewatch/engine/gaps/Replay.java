@@ -88,7 +88,7 @@ final class Replay {
   void finish(Case presumed, Timeline exact, @Nullable Instance row, long errorNs) {
     long timeNs = presumed.nextNs;
     long marginNs = Math.max(errorNs, stepsErrorNs);
-    (row == null ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
+    (row == null || row.overflowed() ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
     Mark mark = standing.mark();
     if (mark != null) {
       items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));

@@ -234,10 +234,8 @@ final class Tracker {
       matching.drain((_, doubt) -> {
         Runnable take = () -> judge.stepped(doubt, doubt.take(step, true), event);
         edges.nearStart(doubt, event, coming, () -> edges.inAnyOrder(doubt, event, hasRival, take));
-        if (event.hasErrorBound()) {
-          doubt.allowForGapsAround(timeline, event);
-          losses.allowForLateEventsAround(doubt, event);
-        }
+        doubt.allowForGapsAround(timeline, event);
+        losses.allowForLateEventsAround(doubt, event);
 
         cases.keep(doubt, timeNs);
       });

@@ -106,6 +106,42 @@ class LateFailuresTest extends Scenarios {
     assertThat(verdicts(ENDS)).contains("h 3 inconclusive");
   }
 
+  @Test
+  void alsoIfItOnlyFailsAndAnotherLacksADifferentKey() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event hold(account: key, hold: key, amount: int) event close(account: key)
+                event capture(hold: key, amount: int) event reopen(account: key)
+                rule r per account, hold {
+                  state start  { on hold -> open }
+                  state open   { on close -> closed }
+                  state closed { on capture fail "closed"  on reopen -> done }
+                }
+                """));
+    trace.hold(1, "a", "h").close(2, "a").capture(3, "h", 1).arrivingAt(60).reopen(4, "a");
+
+    assertThat(verdicts("r")).contains("h 3 inconclusive");
+  }
+
+  @Test
+  void aLateEventMayMeetAnInstanceThatOverflowedInAGap() {
+    program =
+        door(
+            """
+            var total: int = 0
+            state start { on hold set total = total + amount }
+            """);
+    silence(5, 60);
+    for (int second = 6; second <= 7; second++) {
+      trace.event(second, "hold", Map.of("account", "a", "hold", "h", "amount", Long.MAX_VALUE));
+    }
+    trace.hold(10, "a", "h").arrivingAt(60);
+
+    assertThat(verdicts("r")).contains("a 7 inconclusive");
+  }
+
   private static Program door(String states) {
     return Program.of(
         RuleSet.compile(

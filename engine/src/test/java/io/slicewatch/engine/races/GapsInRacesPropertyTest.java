@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.wire.Tags;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,14 +37,20 @@ final class GapsInRacesPropertyTest {
     final List<GapNotice> gaps = new ArrayList<>();
 
     Damaged(int seed) {
+      this(seed, false);
+    }
+
+    Damaged(int seed, boolean hasLateEvents) {
       SplittableRandom random = new SplittableRandom(seed);
       trace = new RacedTrace(seed);
       truth = trace.someTruth(random);
       for (int i = 0; i < truth.size(); i++) {
         Stamped event = trace.stamped.get(i);
         long trueNs = truth.get(i).timeNs();
-        boolean isHit = random.nextInt(16) == 0;
-        if (isHit && random.nextBoolean()) {
+        boolean isHit = random.nextInt(hasLateEvents ? 40 : 16) == 0;
+        if (hasLateEvents && random.nextInt(25) == 0) {
+          refuseAsLate(event, i, random);
+        } else if (isHit && random.nextBoolean()) {
           Gap gap = new Gap(i + 1, "gone", List.of(event.event().type()), trueNs, Gap.Reason.DIED);
           gaps.add(new GapNotice.Stretch(trueNs, gap, trueNs));
         } else {
@@ -52,6 +59,27 @@ final class GapsInRacesPropertyTest {
             dropped.put(event, event.timeNs());
           }
         }
+      }
+    }
+
+    /** Its source is a newcomer, or returns from a silence. */
+    private void refuseAsLate(Stamped event, int index, SplittableRandom random) {
+      long atNs = event.timeNs() + 1 + random.nextLong(1L << random.nextInt(26, 34));
+      atNs = Math.max(event.timeNs() + 1, Math.min(atNs, trace.endNs));
+      String source = "late" + index;
+      TraceEvent own = event.event();
+      logged.add(
+          new Stamped(
+              TraceEvent.of(own.type(), source, atNs, own.fields()),
+              event.earlyNs(),
+              event.lateNs(),
+              Tags.NONE));
+      dropped.put(logged.getLast(), event.timeNs());
+      if (random.nextBoolean()) {
+        long fromNs = event.earliestNs() - random.nextLong(trace.given.tickNs);
+        Gap silence = new Gap(index + 1, source, List.of(own.type()), fromNs, Gap.Reason.SILENT);
+        gaps.add(new GapNotice.Opened(fromNs, silence));
+        gaps.add(new GapNotice.Ended(atNs, silence.id(), atNs, true));
       }
     }
 
@@ -74,12 +102,23 @@ final class GapsInRacesPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noBindingHasMoreViolationsThanItTrulyHad(int seed) {
-    Damaged damaged = new Damaged(seed);
+    assertNoViolationIsFalse(new Damaged(seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norMoreThatStandAfterLateEvents(int seed) {
+    assertNoViolationIsFalse(new Damaged(seed, true));
+  }
+
+  private static void assertNoViolationIsFalse(Damaged damaged) {
     RacedTrace trace = damaged.trace;
     List<Finding> truly =
         Interpreter.check(trace.given.rules, damaged.truth, trace.endNs + RacedTrace.RUN_ON_NS);
 
-    List<Verdict> verdicts = trace.verdicts(damaged.shards(1000).whole());
+    RacingShards shards = damaged.shards(1000).whole();
+    List<Verdict> verdicts = new ArrayList<>(trace.verdicts(shards));
+    verdicts.removeAll(shards.withdrawn());
 
     Map<String, Long> failures =
         truly.stream().collect(groupingBy(f -> f.rule() + new TreeMap<>(f.binding()), counting()));

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -28,6 +30,7 @@ final class RacingShards {
   private record Entry(List<Integer> events, long frontierNs) {}
 
   final List<Verdict> verdicts = new ArrayList<>();
+  private final List<LateNews> lateNews = new ArrayList<>();
 
   /** How many bindings the engines still kept something about at the end. */
   long keptBindings;
@@ -134,6 +137,14 @@ final class RacingShards {
     return this;
   }
 
+  /** The violations that the late news takes back. */
+  List<Verdict> withdrawn() {
+    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews);
+    return verdicts.stream()
+        .filter(verdict -> withdrawer.wantsLike(verdict) && withdrawer.review(verdict) != null)
+        .toList();
+  }
+
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
     shard.engine.close();
@@ -152,6 +163,7 @@ final class RacingShards {
       sources.forEach(name -> names.put(sources.indexOf(name), name, Stamped.incarnationOf(name)));
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
+      engine.gaps().onLateNews(lateNews::add);
       this.inbox = new Inbox(program, table, null);
       inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);

@@ -87,6 +87,13 @@ abstract class StampedScenarios {
     return whole;
   }
 
+  /** Gives the times of the violations that late events withdraw. */
+  List<Long> withdrawnMs(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), 1).whole().withdrawn().stream()
+        .map(verdict -> (verdict.timeNs() - at(0)) / MS)
+        .toList();
+  }
+
   /** Does the same for shards that are cut inside the key, and merge before the last event. */
   List<String> failuresAcrossMerge(String rules) {
     Program program = Program.of(RuleSet.compile(rules));

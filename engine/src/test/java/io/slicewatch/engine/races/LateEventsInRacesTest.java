@@ -1,0 +1,88 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A late event races with other steps by its own bound and by theirs. */
+class LateEventsInRacesTest extends StampedScenarios {
+  private static final String DOOR =
+      """
+      event lock(k: key) event unlock(k: key) event open(k: key)
+      rule locked per k { expect no open after lock until unlock }
+      """;
+  private static final String ORDERS = "event order(k: key) event pay(k: key) event ship(k: key) ";
+
+  @ParameterizedTest
+  @CsvSource({"1500, 1, suspect", "1500, 0, suspect", "2500, 1, violation"})
+  void aLaterEventWithinItsBoundSettlesNothing(int lockMs, int boundMs, String kind) {
+    emit(1400, 800, "newcomer", "unlock");
+    lateFrom(1000);
+    emit(lockMs, boundMs, "guard", "lock");
+    emit(6000, 1, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly(kind + " 6000");
+  }
+
+  private void returnsWith(String type, int lateMs) {
+    emit(9000, 1, "slow", type);
+    lateFrom(lateMs);
+    notice(new GapNotice.Ended(at(9000), 1, at(9000), true));
+  }
+
+  private void fallsSilent(String type) {
+    notice(
+        new GapNotice.Opened(at(500), new Gap(1, "slow", List.of(type), at(500), Gap.Reason.SILENT)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4500, 1", "6000, 2"})
+  void itKeepsBackATimeoutWithinWhoseBoundItCame(int payMs, int verdicts) {
+    fallsSilent("pay");
+    emit(1000, 800, "shop", "order");
+    returnsWith("pay", payMs);
+
+    assertThat(failures(ORDERS + "rule r per k { expect order followed by pay within 3s }"))
+        .isEqualTo(List.of("suspect 4000", "violation 4000").subList(0, verdicts));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4500, 1", "6000, 2"})
+  void andAFailingEvent(int unlockMs, int verdicts) {
+    emit(0, 1, "guard", "lock");
+    fallsSilent("unlock");
+    emit(4000, 800, "visitor", "open");
+    returnsWith("unlock", unlockMs);
+
+    assertThat(failures(DOOR))
+        .isEqualTo(List.of("suspect 4000", "violation 4000").subList(0, verdicts));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"open, 6500, 1", "open, 8500, 0", "expired, 5500, 1", "expired, 3500, 0"})
+  void itMayHaveComeOnTheOtherSideOfADeadlineThatDidNotFail(String paid, int payMs, int count) {
+    emit(1000, 800, "shop", "order");
+    emit(2000, 1, "depot", "ship");
+    emit(2100, 1, "depot", "ship");
+    emit(10_000, 1, "depot", "ship");
+    emit(15_000, 1, "newcomer", "pay");
+    lateFrom(payMs);
+    String rule =
+        """
+        rule r per k {
+          state start   { on order -> open }
+          state open    { %s after 5s -> expired }
+          state expired { %s on ship fail "expired" }
+        }
+        """
+            .formatted(
+                paid.equals("open") ? "on pay -> done" : "",
+                paid.equals("open") ? "" : "on pay -> done");
+
+    assertThat(withdrawnMs(ORDERS + rule)).hasSize(count);
+  }
+}
