@@ -17,4 +17,6 @@ No read is answered until the leap is committed.
 
 **Cost.** One stored value, and no new format. The console's search crosses a leap by doubling its window, which takes extra reads: one search across a leap took 0.08 s on real processes.
 
-**Left.** Readers are not told that verdicts were lost. A plain vouch for a disk that is in fact old makes no leap. By reading, neither does a second restore to a snapshot from the instant before the first one's leap make a further one.
+**Since then** the log itself skips those offsets, for [N43](N43-restored-shard.md), and `Cursors` is gone.
+
+**Left.** Readers are not told that verdicts were lost. A plain vouch for a disk that is in fact old makes no leap. 

@@ -1,18 +1,18 @@
-# N182: `vouch --restored` withdraws true violations from since the snapshot
+# N182: `vouch --restored` withdrew true violations from since the snapshot
 
-State: open
+State: fixed
 
 **Found by** a model that tested restores on real processes.
 
 **How it showed.** 660 of 960 true violations were withdrawn, and so became suspects.
 
-**Cause,** by reading. The lane's `vanished` gap starts at the restored frontier, behind the shards' cuts, so `Doubts.open` passes it on as late news. But whatever judged that stretch had the lost events.
+**Cause.** The lane's `vanished` gap started at the restored frontier, behind the shards' cuts, so it was late news. But whatever judged that stretch had the lost events. The gap of each emitter that returned did the same.
 
-**Test.** `RestoredNodeTest.violationsThatWereJudgedWithEveryEventAreNotWithdrawn`, expected to fail.
+**Fix.** The lane logs no such gap. Each copy makes its own when it steps over the [lost offsets](N43-restored-shard.md), from its own cuts, so it is never late news. The lane's first new entry moves its frontier to the time of the loss, and emitters' gaps start there.
 
-**Left.** All of it: no fix was tried. The obvious one, that a `vanished` gap is never late news, was rejected by reading, since it could leave false violations standing:
+An earlier attempt had two objections. A plain vouch for an old disk needs the withdrawals: it keeps them, as it still goes through `Rollback`. And the lost end may have held a late event that no shard had read. That needs the event to come in the last
+tenth of a second before the loss. No design can know of it, and it could concern a violation of any age, so withdrawing those since the snapshot was no answer to it.
 
-- The lost end of the lane may have held a late event or a late gap that no shard had read. Only this gap withdraws what those would have.
-- The same gap follows a plain vouch for an old disk. There a copy that is behind reads `Rollback`'s filling frontiers, and judges the stretch before it meets the gap.
+**Test.** `RestoredNodeTest.violationsThatWereJudgedWithEveryEventAreNotWithdrawn`, which failed before. The first script passes.
 
-A fix must tell those cases apart, for instance by withdrawing only in copies that had not read to the lane's old end. Nothing records that end today.
+**Cost.** None.

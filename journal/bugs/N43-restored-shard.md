@@ -1,6 +1,6 @@
 # N43: after `vouch --restored`, a shard with both twins on those two nodes never ran
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tried to break the [fix of V28](V28-held-back-and-restored-vouch.md) on real processes.
 
@@ -28,7 +28,18 @@ A throwaway test passed on 200 seeds, with 3 to 5 nodes, parents, a move under w
 **Cost.** A flag for each copy in the map, a number for each lane in a checkpoint's header, and a reason for gaps. After such a vouch there are two or three `vanished` gaps in place of one, even if the disk was not old,
 and one twin of each shard fetches a state. While a `vanished` or `forgotten` gap counts, twins that differ for another reason are not reported.
 
-**Left.** By reading: a copy that had read further than every running one, and is away during the vouch, skips some new entries. Its own gap covers their events, but not a notice among them that
-a source has fallen silent, so a false violation is possible. No test shows it. A model tried in the simulator, with 5 and 7 nodes: it paused the other nodes for the lane's last 4 s, killed the source, and kept
-one node away for 8 to 60 s of the vouch. No run had a violation. It did not check that the copy skipped the notice, so that proves nothing. When the node that was away held the verdict log together with the lost
-one, no verdict came in two minutes after its return; that was not explained. Verdicts that only the lost disk stored are gone.
+**The second design.** One hole stayed: a copy that had read further than every running one, and was away during the vouch, skipped new entries, and so perhaps a notice that a source had fallen silent. A first attempt to show it with paused nodes failed.
+Dropping only deliveries and subscriptions showed it at once, as false violations (`AwayDuringVouchTest`). It, [N182](N182-restored-vouch-withdraws-true-violations.md), [N183](N183-returning-node-spreads-doubt.md) and [N180](N180-restored-verdict-log-reuses-cursors.md) all came from using offsets twice.
+
+So a restored log now goes on 10^12 offsets further, and its chain holds a segment without holders for the range between (`Loss`). The feed carries a copy over that range in one delivery, and the copy makes a gap from its cuts until the time of the loss.
+Its offset alone says whether it has done so. That replaces the last two rows of the table, `Restores`, the numbers in checkpoints and the verdict log's `Cursors`. `Rollback` remains for a plain vouch for an old disk.
+
+Reading for this found three more, which are mended. The first two have tests in `RestoredNodeTest`, which failed before.
+
+- The restored lane had a source as silent, but shards had read the lost end of that gap. If it was silent again, its deadlines were false violations. The first new entry gives each silent source a new gap.
+- The lane gave a forgotten emitter's number to a new one, and a running node kept the old name for it. A definition now replaces the one before.
+- A dismissal of all gaps from before the loss covered the gap of a copy that was behind it, and types that were first used in the lost end had no past. Neither has a test.
+
+A throwaway test ran 200 seeds with 3 to 5 nodes under load, with restarts after the snapshot, and with and without the lost node's return. It checked for false, withdrawn and missing violations, a readable verdict log and twins that agree.
+
+**Left.** Only what no design can know: verdicts and sources that only the lost disk knew.

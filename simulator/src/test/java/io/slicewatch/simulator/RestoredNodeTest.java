@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.Operator;
@@ -15,7 +17,6 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ class RestoredNodeTest extends ClusterScenario {
       rule good per case { state start { on bad fail "bad" } }
       """;
   private static final int CASES = 60;
+  private static final int SOURCES = 10;
 
   private final Operator operator = new Operator(cluster);
   private final Application source;
@@ -137,7 +139,6 @@ class RestoredNodeTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N182")
   void violationsThatWereJudgedWithEveryEventAreNotWithdrawn() {
     chooseALaneAwayFromTheVerdictLog();
     FakeDisk.Image old = restored.disk().image();
@@ -151,7 +152,6 @@ class RestoredNodeTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N183")
   void theMissingNodesReturnPutsNoLaterStepInDoubt() {
     holdSoonAfterAVouch();
     cluster.boot(lost);
@@ -166,6 +166,52 @@ class RestoredNodeTest extends ClusterScenario {
     run(40_000);
 
     assertHoldsAreViolations();
+  }
+
+  @Test
+  void aSilenceWhoseEndWasLostIsAGapAgain() {
+    Application bank = connect("bank", "capture");
+    chooseTheLaneOf("bank");
+    bank.host().pause();
+    run(40_000);
+    FakeDisk.Image old = restored.disk().image();
+    bank.host().resume();
+    run(10_000);
+    bank.losePower(true);
+    restore(old);
+    vouch();
+
+    emit("hold", "new");
+    run(20_000);
+
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void aNewSourceIsNotTakenForOneThatTheLaneHasForgotten() {
+    chooseALaneAwayFromTheVerdictLog();
+    FakeDisk.Image old = restored.disk().image();
+    List<Application> forgotten = connectMany("forgotten", "bad");
+    forgotten.forEach(each ->
+        IntStream.range(0, CASES).forEach(i -> each.emit("bad", Map.of("case", "old" + i))));
+    run(2_000);
+    forgotten.forEach(each -> each.losePower(true));
+    restore(old);
+    vouch();
+
+    connectMany("new", "bad").forEach(each -> each.emit("bad", Map.of("case", "new")));
+    run(40_000);
+
+    assertThat(subscriber.violations())
+        .filteredOn(v -> v.binding().containsValue("new"))
+        .extracting(v -> ((Evidence.Event) v.evidence().getLast()).source())
+        .hasSize(SOURCES)
+        .allMatch(name -> name.startsWith("new"));
+  }
+
+  /** Enough that each lane has some. */
+  private List<Application> connectMany(String prefix, String type) {
+    return IntStream.range(0, SOURCES).mapToObj(i -> connect(prefix + i, type)).toList();
   }
 
   private void holdSoonAfterAVouch() {
@@ -194,6 +240,20 @@ class RestoredNodeTest extends ClusterScenario {
             .orElseThrow();
     restored = world.host(holders.getFirst());
     lost = world.host(holders.getLast());
+  }
+
+  private void chooseTheLaneOf(String source) {
+    for (LogChain lane : cluster.map().lanes()) {
+      LaneStatus status =
+          (LaneStatus)
+              operator
+                  .await(lane.primary(), new LaneMessage.Query(true), Duration.ofSeconds(1))
+                  .orElseThrow();
+      if (status.sources().stream().anyMatch(each -> each.name().equals(source))) {
+        restored = world.host(lane.open().holders().getFirst());
+        lost = world.host(lane.open().holders().getLast());
+      }
+    }
   }
 
   private void loseAndRestore(Runnable last) {

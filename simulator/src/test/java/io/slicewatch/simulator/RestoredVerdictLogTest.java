@@ -14,13 +14,14 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One holder of the verdict log is lost, and the other goes on from a snapshot of its disk. */
 class RestoredVerdictLogTest extends ClusterScenario {
@@ -59,7 +60,6 @@ class RestoredVerdictLogTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N184")
   void checkingGoesOnFromASnapshotOfBeforeTheLastFailover() {
     List<FakeDisk.Image> old =
         IntStream.range(0, 3).mapToObj(i -> world.host(i).disk().image()).toList();
@@ -75,6 +75,40 @@ class RestoredVerdictLogTest extends ClusterScenario {
     assertThat(cases(subscriber.violations())).containsAll(later);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyVerdictThatADiskStillHasIsListedPastTheLostOnes(boolean areBothRestored) {
+    List<String> kept = emit("kept", 5);
+    List<FakeDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(i -> world.host(i).disk().image()).toList();
+    Host restored = holder(0);
+    Host lost = holder(1);
+    emit("lost", 20);
+    restored.losePower();
+    lost.losePower();
+    cluster.boot(restored);
+    cluster.boot(lost);
+    run(20_000);
+    assertThat(List.of(holder(0), holder(1))).containsExactlyInAnyOrder(restored, lost);
+    emit("alsoLost", 20);
+    if (areBothRestored) {
+      lost.losePower();
+      restored.losePower();
+      lost.disk().restore(old.get(lost.id()));
+      restored.disk().restore(old.get(restored.id()));
+      cluster.boot(lost);
+      cluster.boot(restored);
+      run(20_000);
+      vouch(restored);
+    } else {
+      restore(restored, old.get(restored.id()), lost);
+    }
+
+    List<String> later = emit("later", 10);
+
+    assertThat(storedCases()).containsOnlyOnceElementsOf(kept).containsOnlyOnceElementsOf(later);
+  }
+
   private Host holder(int index) {
     return world.host(cluster.map().log(LogChain.VERDICTS).open().holders().get(index));
   }
@@ -85,6 +119,10 @@ class RestoredVerdictLogTest extends ClusterScenario {
     restored.disk().restore(old);
     cluster.boot(restored);
     run(5_000);
+    vouch(restored);
+  }
+
+  private void vouch(Host restored) {
     for (int i = 0; i < 2; i++) {
       operator.await(new Request.Vouch(restored.id(), true));
       run(25_000);

@@ -170,6 +170,7 @@ final class Requests {
 
   /**
    * A word that outlasted its occasion would cover a later restart, so only waiting logs get it.
+   * Any log may lack something on a restored disk, and each copy finds that out for itself.
    */
   private Reply vouch(ClusterMap before, Request.Vouch vouch) {
     int node = vouch.node();
@@ -180,10 +181,13 @@ final class Requests {
     if (!liveness.heardLately(node)) {
       return refuse("node " + node + " is not running. Vouch for the node that has restarted");
     }
-    Voucher voucher = new Voucher(node, member.bootId(), vouch.restored());
+
     ClusterMap map = before;
     for (LogChain log : before.logs()) {
-      if (log.open().holders().stream().anyMatch(h -> h != node && !liveness.heardLately(h))) {
+      boolean alone =
+          log.open().holders().stream().anyMatch(h -> h != node && !liveness.heardLately(h));
+      if (alone || vouch.restored()) {
+        Voucher voucher = new Voucher(node, member.bootId(), vouch.restored(), alone);
         map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), voucher).applyTo(log));
       }
     }

@@ -132,6 +132,7 @@ final class Waits {
 
   private static boolean lacksACopy(ClusterMap map, LogPlacement placement, LogChain log) {
     return log.segments().stream()
+        .filter(segment -> !segment.isLost())
         .map(segment -> segment.holders().stream().filter(map::isUp).toList())
         .anyMatch(holders -> placement.pairAmong(holders).isEmpty());
   }

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.lane.LaneEntries;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.node.NodeServices;
@@ -205,6 +206,7 @@ public final class Feed {
 
   private void catchUp() {
     catchUp = null;
+    waiting().forEach(this::passLoss);
     NavigableMap<Long, List<Subscriber>> waiting = waiting();
     Long nearOffset = waiting.ceilingKey(recent.firstOffset());
     if (nearOffset != null && nearOffset < liveOffset) {
@@ -217,6 +219,14 @@ public final class Feed {
           subscribers.mostUrgent(waiting.headMap(recent.firstOffset(), false), liveOffset);
       reading = true;
       log.read(offset, READ_BYTES, read -> serveRead(offset, read));
+    }
+  }
+
+  private void passLoss(long offset, List<Subscriber> group) {
+    Loss loss = log.lossAt(offset);
+    if (loss != null) {
+      group.forEach(each -> each.queue(new Span(offset, loss.endOffset(), 0, null), null));
+      send(group);
     }
   }
 
@@ -314,7 +324,7 @@ public final class Feed {
             span.entryBytes(),
             span.frontier(),
             reliefNs.getAsLong(),
-            log.doubtfulEnd(),
+            log.lossAt(span.fromOffset()),
             shares));
   }
 

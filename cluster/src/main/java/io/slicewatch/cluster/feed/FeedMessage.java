@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.feed;
 
 import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public interface FeedMessage extends Message {
    * @param frontier that of the last entry, or null if there is none
    * @param reliefNs the place of the lane's latest notice that may end doubt, or 0. It is told here
    *     because a copy that is out of memory takes no entries
-   * @param doubtfulEnd see {@link io.slicewatch.cluster.map.Segment}
+   * @param loss the loss that these offsets lie in, if any
    */
   record Delivery(
       int lane,
@@ -56,7 +57,7 @@ public interface FeedMessage extends Message {
       long entryBytes,
       @Nullable LaneFrontier frontier,
       long reliefNs,
-      long doubtfulEnd,
+      @Nullable Loss loss,
       List<Share> shares)
       implements FeedMessage {
     /** The same delivery for one copy. */
@@ -69,7 +70,7 @@ public interface FeedMessage extends Message {
           entryBytes,
           frontier,
           reliefNs,
-          doubtfulEnd,
+          loss,
           List.of(share));
     }
   }

@@ -78,10 +78,8 @@ public interface LaneMessage extends Message {
    * All that still counts of the entries before that offset, if all time until then is a gap.
    *
    * @param untilNs no event in those entries is later
-   * @param doubtfulEnd see {@link io.slicewatch.cluster.map.Segment}
    */
-  record OpenGaps(int lane, long untilNs, long doubtfulEnd, List<Gap> gaps)
-      implements LaneMessage {}
+  record OpenGaps(int lane, long untilNs, List<Gap> gaps) implements LaneMessage {}
 
   /** Answered with {@link Past}. */
   record AskPast() implements LaneMessage {}

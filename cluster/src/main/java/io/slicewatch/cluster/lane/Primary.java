@@ -7,6 +7,7 @@ import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
@@ -106,6 +107,11 @@ final class Primary implements ClientListener {
     }
     prompter = new Prompter(context, draft);
     gaps = new SourceGaps(draft, clock, context.random());
+    marks = new ChangeMarks(context, services, lane);
+    Loss loss = log.lastLoss();
+    if (loss != null && loss.endOffset() == log.committedEnd()) {
+      passLoss(loss.atNs());
+    }
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
@@ -113,9 +119,7 @@ final class Primary implements ClientListener {
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
-    if (log.mayHaveLostEntries()) {
-      rollback.coverLostEntries(map);
-    }
+
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
@@ -126,13 +130,15 @@ final class Primary implements ClientListener {
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
-    marks = new ChangeMarks(context, services, lane);
+
     feed =
         new Feed(
             context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
     admission =
         new Admission(
-            log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
+            log,
+            feed::takenFrontierNs,
+            newLane ? clock.nowNs() : draft.state().frontier().commonNs());
     admission.follow(map, lane);
     admission.setMayBeSkipped(rollback.maySkip(0));
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
@@ -140,6 +146,19 @@ final class Primary implements ClientListener {
     stopListening = context.listen(lane, this);
     reporting = context.every(REPORT_NS, this::reportLoad);
     ticking = context.schedule(0, this::tick);
+  }
+
+  /**
+   * Writes the first entry after a loss. Shards may have had any of what was lost, and each makes
+   * its own gap for the rest. So all time until then is over, and every type may have had events.
+   */
+  private void passLoss(long atNs) {
+    LaneFrontier old = draft.state().frontier();
+    long commonNs = Math.max(old.commonNs(), atNs);
+    marks.newestTypes(map).forEach(type -> draft.note(new Note.TypeUsed(type, old.leastNs() + 1)));
+    gaps.openAgain(commonNs + 1);
+    LaneFrontier next = new LaneFrontier(commonNs, Map.of(), old.change(), old.markNs());
+    draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
   }
 
   void committed(long offset, byte[] entry) {
@@ -195,8 +214,7 @@ final class Primary implements ClientListener {
     rollback.subscribed(fromOffset);
     if (!rollback.isFilling()) {
       long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
-      LaneMessage answer =
-          new LaneMessage.OpenGaps(lane, untilNs, log.doubtfulEnd(), gaps.openGaps());
+      LaneMessage answer = new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps());
       afterCommit(() -> context.send(copy, answer));
     }
   }

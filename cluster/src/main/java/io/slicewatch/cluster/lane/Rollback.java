@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Notices that shards have read more of the log than there is, as after an operator has vouched for
- * an old disk.
+ * an old disk without saying that it was one.
  *
  * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
  * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
@@ -73,8 +73,7 @@ final class Rollback {
     }
   }
 
-  /** Call this before the first entry of a log that goes on from a restored disk. */
-  void coverLostEntries(ClusterMap map) {
+  private void coverLostEntries(ClusterMap map) {
     awaitsShards = true;
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;

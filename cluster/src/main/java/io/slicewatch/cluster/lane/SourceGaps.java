@@ -88,6 +88,21 @@ final class SourceGaps {
     }
   }
 
+  /** Gives every silent source a new gap, since shards may have read an end that the log lost. */
+  void openAgain(long fromNs) {
+    sharedByTypes.clear();
+    for (Source source : draft.state().sources()) {
+      if (source.phase == Note.Phase.SILENT) {
+        long oldId = source.gapId;
+        boolean wasLast = leave(source);
+        open(source, fromNs);
+        if (wasLast) {
+          draft.gap(new GapNotice.Ended(fromNs + 1, oldId, fromNs, false));
+        }
+      }
+    }
+  }
+
   private Gap open(String source, List<String> types, long fromNs) {
     Gap gap = new Gap(newId(), source, types, fromNs, Gap.Reason.SILENT);
     draft.gap(new GapNotice.Opened(placeOf(gap), gap));

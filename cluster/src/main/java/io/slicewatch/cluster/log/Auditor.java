@@ -41,6 +41,12 @@ final class Auditor {
 
     /** Whether entries may be missing here, as they are not expected to be in a scrub. */
     boolean inDoubt;
+
+    /** Whether this is the first look at a segment that an earlier process held. */
+    boolean isInherited;
+
+    /** Whether an operator has said that what no running node can give is lost. */
+    boolean mayGiveUp;
   }
 
   private final LogSite site;
@@ -93,13 +99,16 @@ final class Auditor {
       if (segment.involves(site.node())) {
         mine.add(segment.epoch());
         if (!segment.equals(site.chain().open()) && covered.add(segment.epoch())) {
-          add(segment.epoch(), 0, Long.MAX_VALUE).inDoubt = true;
+          Range range = add(segment.epoch(), 0, Long.MAX_VALUE);
+          range.inDoubt = true;
+          range.isInherited = segment.holders().contains(site.node());
         }
       }
     }
     covered.stream().filter(epoch -> !mine.contains(epoch)).forEach(site.folder()::delete);
     covered.retainAll(mine);
     ranges.keySet().retainAll(mine);
+    ranges.values().forEach(range -> range.mayGiveUp |= range.isInherited && site.isRestored());
   }
 
   void unreadable(long epoch, long offset) {
@@ -189,6 +198,10 @@ final class Auditor {
     boolean stillWanted =
         range.equals(ranges.get(segment.epoch())) && offset >= site.chain().trimOffset();
     if (entries.isEmpty() || !stillWanted) {
+      if (stillWanted && range.mayGiveUp && reader.heardAllOf(segment)) {
+        site.request(
+            new LogCommand.GiveUp(site.chain().id(), segment.epoch(), offset, site.nowNs()));
+      }
       range.stuck = stillWanted;
       pause(stillWanted ? RETRY_NS : 0);
       return;

@@ -9,6 +9,7 @@ import io.slicewatch.cluster.log.LogMessage.Prepared;
 import io.slicewatch.cluster.log.PairSearch.Wish;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.Segment;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The old segment then ends where the tail began. So both segments are on two disks from the
  * moment that they count, and the new one can be replayed without the old. Both copies may try this
  * at once: each attempt has its own epoch, and the controller takes one.
+ *
+ * <p>Only an operator's word lets a restored copy do this. The next segment then starts after a
+ * {@link Loss}.
  */
 final class Failover {
   private static final int REPLAY_BYTES = 4 << 20;
@@ -39,15 +43,23 @@ final class Failover {
   /** The wanted pair of a new log may still be starting, so spares are not tried at once. */
   private static final int FOUNDING_PATIENCE_TICKS = 20;
 
+  /** How long the other copy has to give its head, before a restored node does without. */
+  private static final int HEADLESS_PATIENCE_TICKS = 10;
+
   private record Attempt(LogCommand.Seal seal, Set<Integer> prepared) {}
 
   private final LogSite site;
   private final LogReader reader;
   private final long epoch;
   private final Tail tail;
-  private final boolean restored;
+
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private @Nullable Head head;
+
+  /** Where the entries start that the next segment gives up, if it does. */
+  private @Nullable Long lostFromOffset;
+
+  private int headlessTicks;
   private @Nullable LogOwner replaying;
   private @Nullable PairSearch search;
   private @Nullable List<Integer> pair;
@@ -65,9 +77,12 @@ final class Failover {
     this.reader = reader;
     this.epoch = site.chain().open().epoch();
     this.tail = remains.tail();
-    this.restored = remains.restored();
+
     this.head = remains.head();
     this.pair = pair;
+    if (remains.restored()) {
+      giveUpTheRest();
+    }
     replay();
     tick();
   }
@@ -78,6 +93,25 @@ final class Failover {
 
   @Nullable Head head() {
     return head;
+  }
+
+  /** Whether this goes on from less than the log had, so that its head is of no use to others. */
+  boolean losesEntries() {
+    return lostFromOffset != null;
+  }
+
+  /**
+   * Ends the log with what this disk holds. Without a head, the verdict log is read again from its
+   * start. A lane's entries mean nothing without theirs, so it keeps none.
+   */
+  private void giveUpTheRest() {
+    LogChain chain = site.chain();
+    tail.commitTo(tail.end());
+    lostFromOffset = head != null || chain.id() == LogChain.VERDICTS ? tail.end() : 0;
+    if (head == null) {
+      long offset = chain.id() == LogChain.VERDICTS ? chain.trimOffset() : tail.end();
+      head = new Head(offset, Head.FIRST.state());
+    }
   }
 
   /** Whether a segment is one of this node's attempts, and not the other copy's. */
@@ -91,6 +125,10 @@ final class Failover {
   }
 
   void tick() {
+    if (head == null && site.isRestored() && ++headlessTicks > HEADLESS_PATIENCE_TICKS) {
+      giveUpTheRest();
+      replay();
+    }
     if (head == null || stuck) {
       site.send(site.peer(), new AskHead(epoch));
     }
@@ -171,6 +209,11 @@ final class Failover {
       replay();
       return;
     }
+    Loss loss = site.chain().lossAt(offset);
+    if (loss != null) {
+      replayFrom(owner, loss.endOffset());
+      return;
+    }
     reader.read(
         offset,
         tail.committed(),
@@ -205,11 +248,16 @@ final class Failover {
     }
     LogChain chain = site.chain();
     long nextEpoch = Segment.epochAfter(epoch, site.context().random().nextInt());
-    long doubtfulEnd = restored ? tail.end() + 1 : chain.open().doubtfulEnd();
-    Segment next = new Segment(nextEpoch, head.offset(), pair, List.of(), doubtfulEnd);
+    Head start = head;
+    Loss loss = chain.open().loss();
+    if (lostFromOffset != null) {
+      start = new Head(chain.open().firstOffset() + Loss.LEAP, head.state());
+      loss = new Loss(lostFromOffset, start.offset(), site.nowNs());
+    }
+    Segment next = new Segment(nextEpoch, start.offset(), pair, List.of(), loss);
     LogCommand.Seal seal = new LogCommand.Seal(chain.id(), epoch, chain.releases(), next);
     attempts.put(nextEpoch, new Attempt(seal, new HashSet<>()));
-    Prepare prepare = new Prepare(next, epoch, chain.releases(), head, tail.entries());
+    Prepare prepare = new Prepare(next, epoch, chain.releases(), start, tail.entries());
     pair.forEach(node -> site.send(node, prepare));
     pair = null;
     search = null;

@@ -1,12 +1,15 @@
 package io.slicewatch.cluster.log;
 
-/** An owner's state after the entries below an offset, all of which are committed. */
+/**
+ * An owner's state after the entries below an offset, all of which are committed. An empty one is
+ * that of a new owner.
+ */
 public record Head(long offset, byte[] state) {
   /** The head of a log without entries. */
   static final Head FIRST = new Head(0, new byte[0]);
 
   void restoreInto(LogOwner owner) {
-    if (offset > 0) {
+    if (offset > 0 && state.length > 0) {
       owner.restore(state);
     }
   }

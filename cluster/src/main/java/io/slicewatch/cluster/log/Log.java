@@ -1,7 +1,9 @@
 package io.slicewatch.cluster.log;
 
+import io.slicewatch.cluster.map.Loss;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
 public interface Log {
@@ -25,14 +27,14 @@ public interface Log {
   /** Whether the backup still follows this primary, as of half a second ago. */
   boolean isInTouch();
 
-  /** Whether the log goes on from a restored disk, and nothing has been committed since. */
-  default boolean mayHaveLostEntries() {
-    return false;
+  /** The end that the log last lost, if it has ever gone on from a restored disk. */
+  default @Nullable Loss lastLoss() {
+    return null;
   }
 
-  /** That of the open {@link io.slicewatch.cluster.map.Segment}. */
-  default long doubtfulEnd() {
-    return 0;
+  /** The loss that an offset lies in, if any. Nothing can be read there. */
+  default @Nullable Loss lossAt(long offset) {
+    return null;
   }
 
   /** The offset after the last committed entry. */

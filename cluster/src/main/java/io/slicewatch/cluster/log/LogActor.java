@@ -191,7 +191,7 @@ public final class LogActor implements Actor {
         }
       }
       case Fetch fetch -> reader.serve(node, fetch);
-      case Fetched fetched -> reader.receive(fetched);
+      case Fetched fetched -> reader.receive(node, fetched);
     }
   }
 
@@ -332,7 +332,7 @@ public final class LogActor implements Actor {
   private void giveHead(int node, AskHead ask) {
     Remains remains = restart == null ? null : restart.remains();
     Head head = failover != null ? failover.head() : remains != null ? remains.head() : null;
-    if (head != null && ask.epoch() == epoch) {
+    if (head != null && ask.epoch() == epoch && (failover == null || !failover.losesEntries())) {
       site.send(node, new OtherHead(epoch, head));
     }
   }

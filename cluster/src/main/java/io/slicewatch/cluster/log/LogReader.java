@@ -9,9 +9,11 @@ import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -27,6 +29,10 @@ final class LogReader {
 
   private final LogSite site;
   private final Map<Long, Consumer<List<byte[]>>> fetches = new HashMap<>();
+
+  /** The nodes that did not answer when they were last asked. */
+  private final Set<Integer> silent = new HashSet<>();
+
   private DamageListener damage = (_, _) -> {};
   private int lastHelpful = LogChain.NOBODY;
 
@@ -44,7 +50,7 @@ final class LogReader {
         entries -> site.context().schedule(0, () -> done.accept(entries));
     LogChain chain = site.chain();
     int index = chain.indexOf(offset);
-    if (index < 0 || offset >= committedEnd) {
+    if (index < 0 || offset >= committedEnd || chain.lossAt(offset) != null) {
       later.accept(List.of());
       return;
     }
@@ -77,6 +83,11 @@ final class LogReader {
         holders, request -> new Fetch(request, segment.epoch(), offset, end, maxBytes), done);
   }
 
+  /** Whether a fetch that gave nothing was answered by every other holder that is up. */
+  boolean heardAllOf(Segment segment) {
+    return silent.stream().noneMatch(node -> segment.involves(node) && site.isUp(node));
+  }
+
   void serve(int node, Fetch fetch) {
     readHere(
         fetch.epoch(),
@@ -86,7 +97,12 @@ final class LogReader {
         entries -> site.send(node, new Fetched(fetch.request(), entries)));
   }
 
-  void receive(Fetched fetched) {
+  void receive(int node, Fetched fetched) {
+    silent.remove(node);
+    finish(fetched);
+  }
+
+  private void finish(Fetched fetched) {
     Consumer<List<byte[]>> waiting = fetches.remove(fetched.request());
     if (waiting != null) {
       waiting.accept(fetched.entries());
@@ -120,7 +136,13 @@ final class LogReader {
     long request = site.context().random().nextLong();
     long timeoutNs = holders.hasNext() ? FETCH_TIMEOUT_NS : 3 * FETCH_TIMEOUT_NS;
     Context.Timer timeout =
-        site.context().schedule(timeoutNs, () -> receive(new Fetched(request, List.of())));
+        site.context()
+            .schedule(
+                timeoutNs,
+                () -> {
+                  silent.add(holder);
+                  finish(new Fetched(request, List.of()));
+                });
     fetches.put(
         request,
         entries -> {

@@ -5,11 +5,13 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of one log actor share: the newest map, the files, and the way to other nodes. */
 final class LogSite {
@@ -45,8 +47,21 @@ final class LogSite {
     return services.diskBudget().roomForLogs(context.disk().freeBytes());
   }
 
-  long bootId() {
-    return services.bootId();
+  long nowNs() {
+    return services.clock().nowNs();
+  }
+
+  /** An operator's word for the disk of this very process, if the chain has one. */
+  @Nullable Voucher voucher() {
+    Voucher word = chain.voucher();
+    return word != null && word.node() == node() && word.bootId() == services.bootId()
+        ? word
+        : null;
+  }
+
+  boolean isRestored() {
+    Voucher word = voucher();
+    return word != null && word.restored();
   }
 
   LogFolder folder() {

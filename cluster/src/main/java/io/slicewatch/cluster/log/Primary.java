@@ -6,8 +6,10 @@ import io.slicewatch.cluster.log.LogMessage.InSegment;
 import io.slicewatch.cluster.log.LogMessage.Resend;
 import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
+import io.slicewatch.cluster.map.Loss;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the log's owner, writes its entries to both copies, and commits what both have synced.
@@ -109,13 +111,13 @@ final class Primary extends Replica implements Log {
   }
 
   @Override
-  public boolean mayHaveLostEntries() {
-    return tail.committed() < doubtfulEnd();
+  public @Nullable Loss lastLoss() {
+    return copy.segment().loss();
   }
 
   @Override
-  public long doubtfulEnd() {
-    return copy.segment().doubtfulEnd();
+  public @Nullable Loss lossAt(long offset) {
+    return site.chain().lossAt(offset);
   }
 
   @Override

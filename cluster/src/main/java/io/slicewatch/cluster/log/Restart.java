@@ -61,11 +61,8 @@ final class Restart {
     if (remains == null || remains.tail().end() >= peerEnd) {
       return remains;
     }
-    Voucher voucher = site.chain().voucher();
-    if (voucher == null
-        || voucher.node() != site.node()
-        || voucher.bootId() != site.bootId()
-        || !missesPeer()) {
+    Voucher voucher = site.voucher();
+    if (voucher == null || !voucher.alone() || !missesPeer()) {
       return null;
     }
     return new Remains(remains.head(), remains.tail(), voucher.restored());

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param candidates the pair that the controller wants, and then spares. The log moves itself to
  *     that pair, and after a fault it picks a new one from this list
  * @param releases how often a node has been released from the log, and so has deleted its files
- * @param voucher lets one restarted copy seal the open segment alone
+ * @param voucher lets one restarted copy seal the open segment alone, or give up what it lacks
  */
 public record LogChain(
     int id,
@@ -72,6 +72,12 @@ public record LogChain(
     return index;
   }
 
+  /** The loss that an offset lies in, if any. */
+  public @Nullable Loss lossAt(long offset) {
+    int index = indexOf(offset);
+    return index >= 0 && segments.get(index).isLost() ? segments.get(index).loss() : null;
+  }
+
   /** Raises the trim point, and forgets the segments that lie below it. */
   public LogChain trimmedTo(long offset) {
     return offset <= trimOffset ? this : with(offset, segments, candidates, voucher);
@@ -82,9 +88,14 @@ public record LogChain(
     return with(trimOffset, segments, inFront(List.of(primary, backup)), voucher);
   }
 
-  /** Ends the open segment where the next one starts. */
+  /** Ends the open segment where the next one starts, or where the loss before that one does. */
   public LogChain continuedBy(Segment next) {
     List<Segment> longer = new ArrayList<>(segments);
+    Loss loss = next.loss();
+    if (loss != null && !loss.equals(open().loss())) {
+      longer.removeIf(segment -> segment.firstOffset() >= loss.fromOffset());
+      longer.add(Segment.of(loss));
+    }
     longer.add(next);
     return with(trimOffset, longer, inFront(next.holders()), null);
   }

@@ -49,9 +49,32 @@ public interface LogCommand extends Command {
   record Vouch(int log, long epoch, Voucher voucher) implements LogCommand {
     @Override
     public LogChain applyTo(LogChain chain) {
-      return chain.open().epoch() == epoch && chain.open().holders().contains(voucher.node())
+      List<Segment> covered = voucher.restored() ? chain.segments() : List.of(chain.open());
+      return chain.open().epoch() == epoch
+              && covered.stream().anyMatch(segment -> segment.holders().contains(voucher.node()))
           ? chain.with(chain.trimOffset(), chain.segments(), chain.candidates(), voucher)
           : chain;
+    }
+  }
+
+  /**
+   * A restored node lacks the rest of a sealed segment, and no running node has it. A lane is
+   * trimmed past it, since a shard that read on could miss the start of a gap that is still open.
+   */
+  record GiveUp(int log, long epoch, long offset, long atNs) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      int index = chain.indexOf(offset);
+      if (index < 0
+          || chain.segments().get(index).epoch() != epoch
+          || chain.open().epoch() == epoch) {
+        return chain;
+      } else if (log != LogChain.VERDICTS) {
+        return chain.trimmedTo(chain.endOf(index));
+      }
+      List<Segment> segments = new ArrayList<>(chain.segments());
+      segments.add(index + 1, Segment.of(new Loss(offset, chain.endOf(index), atNs)));
+      return chain.with(chain.trimOffset(), segments, chain.candidates(), chain.voucher());
     }
   }
 

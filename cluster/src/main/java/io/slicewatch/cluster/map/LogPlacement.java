@@ -60,7 +60,7 @@ public final class LogPlacement {
     List<Integer> candidates = placement.withSpares(pair.get(), ranked);
     List<Segment> segments = new ArrayList<>();
     for (Segment sealed : chain.segments().subList(0, chain.segments().size() - 1)) {
-      segments.add(placement.tend(sealed, ranked, candidates));
+      segments.add(sealed.isLost() ? sealed : placement.tend(sealed, ranked, candidates));
     }
     segments.add(chain.open());
     return chain.with(chain.trimOffset(), segments, candidates, chain.voucher());

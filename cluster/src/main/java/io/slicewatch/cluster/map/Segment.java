@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.map;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stretch of a log that one pair of nodes wrote. It ends where the next one starts.
@@ -9,16 +10,30 @@ import java.util.List;
  *     attempts to open one generation never share a name
  * @param holders the nodes with a copy; while it is open, the primary and then the backup
  * @param joining the nodes that are asked to make a copy
- * @param doubtfulEnd 0, or one more than the length at which the log went on from a restored disk
+ * @param loss what this segment stands for, if it {@link #isLost}. Otherwise the end that the log
+ *     last lost, if any
  */
 public record Segment(
-    long epoch, long firstOffset, List<Integer> holders, List<Integer> joining, long doubtfulEnd) {
+    long epoch,
+    long firstOffset,
+    List<Integer> holders,
+    List<Integer> joining,
+    @Nullable Loss loss) {
   /** The epoch that a log starts with. Nothing is ever written in it. */
   public static final long FOUNDING = 0;
 
   /** A segment of a log that has lost nothing. */
   public Segment(long epoch, long firstOffset, List<Integer> holders, List<Integer> joining) {
-    this(epoch, firstOffset, holders, joining, 0);
+    this(epoch, firstOffset, holders, joining, null);
+  }
+
+  static Segment of(Loss loss) {
+    return new Segment(FOUNDING, loss.fromOffset(), List.of(), List.of(), loss);
+  }
+
+  /** Whether this only holds the place of entries that were given up. */
+  public boolean isLost() {
+    return holders.isEmpty();
   }
 
   /** How many segments the log had before the one with this epoch. */
@@ -35,7 +50,6 @@ public record Segment(
   }
 
   Segment heldBy(List<Integer> newHolders, List<Integer> newJoining) {
-    return new Segment(
-        epoch, firstOffset, List.copyOf(newHolders), List.copyOf(newJoining), doubtfulEnd);
+    return new Segment(epoch, firstOffset, List.copyOf(newHolders), List.copyOf(newJoining), loss);
   }
 }

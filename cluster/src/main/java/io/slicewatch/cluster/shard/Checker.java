@@ -1,16 +1,20 @@
 package io.slicewatch.cluster.shard;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -50,7 +54,7 @@ final class Checker {
   private final Scouting scouting;
   private final Pace pace;
   private final StormTurns stormTurns;
-  private final Restores restores;
+
   private final Runnable reload;
   private Context.@Nullable Timer turn;
   private boolean hasWorkLeft;
@@ -68,7 +72,7 @@ final class Checker {
     this.pace = new Pace(home);
     this.parts = new Parts(home, state.stream().map(Part::engine).toList());
     this.stormTurns = new StormTurns(home, parts, scouting, digests);
-    this.restores = new Restores(home, state);
+
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
@@ -92,9 +96,28 @@ final class Checker {
   }
 
   private void take(Delivery delivery) {
-    if (intake.take(delivery) && restores.isNews(delivery)) {
-      scouting.close();
-      restores.allowFor(delivery, parts);
+    Loss loss = delivery.loss();
+    if (intake.take(delivery) && loss != null) {
+      allowFor(delivery.lane(), loss);
+    }
+  }
+
+  /**
+   * Copies had read different parts of what a lane lost, so each makes its own gap. What it has
+   * judged already, it judged with every event, and that stands.
+   */
+  private void allowFor(int lane, Loss loss) {
+    // Every copy gives it the same ID, so that one dismissal ends it everywhere.
+    long id = Hashing.komihash5_0().hashLongLongToLong(lane, loss.endOffset()) | 1;
+    long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
+    List<String> types = home.typeNames();
+    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+      if (parts.cutNs(rule) < untilNs) {
+        scouting.close();
+        long fromNs = Math.max(0, parts.cutNs(rule) + 1);
+        parts.doubt(
+            rule, new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.VANISHED), untilNs);
+      }
     }
   }
 
@@ -316,8 +339,7 @@ final class Checker {
             intake.offsets(),
             leastCutNs,
             verdicts.size(),
-            intake.busyBytes(),
-            restores.known());
+            intake.busyBytes());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 

@@ -54,11 +54,9 @@ final class EmptyStart {
     rules.set(0, home.program().rules().size());
     Engine engine = home.newEngine(range);
     engine.apply(new GapNotice.Stretch(0, forgotten, untilNs), rules);
-    Map<Integer, Long> doubtfulEnds = new TreeMap<>();
-    answers.forEach((lane, answer) -> {
-      doubtfulEnds.put(lane, answer.doubtfulEnd());
+    for (LaneMessage.OpenGaps answer : answers.values()) {
       answer.gaps().forEach(gap -> engine.apply(new GapNotice.Opened(0, gap), rules));
-    });
-    return new Part(engine, offsets, doubtfulEnds);
+    }
+    return new Part(engine, offsets);
   }
 }

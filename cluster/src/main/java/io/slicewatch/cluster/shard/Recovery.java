@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>its own newest checkpoint that is whole and that the lanes still reach back to, unless it
- *       is so old that a running twin's state is cheaper than the replay;
+ *       is so old that a running twin's state is cheaper than the replay, or from before a lane
+ *       lost entries;
  *   <li>snapshots of running copies that cover its range, a part from each;
  *   <li>nothing at all, while no lane has been trimmed;
  *   <li>an {@link EmptyStart}, if an operator has said that its disk was restored.
@@ -157,9 +158,9 @@ final class Recovery {
   private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
     ShardCopy twin =
         home.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
-    boolean isCheaper = !triedTwin && isTwinCheaper(file, reader);
+    boolean isBetter = !triedTwin && (isTwinCheaper(file, reader) || reader.lacksLostEntries());
     triedTwin = true;
-    if (twin == null || !(isCheaper || awaitsUpgradeOf(twin, reader))) {
+    if (twin == null || !(isBetter || awaitsUpgradeOf(twin, reader))) {
       return false;
     }
     reader.close();
@@ -195,7 +196,7 @@ final class Recovery {
         home.copy.founding() || donor == null || lost != null || failures >= FAILURES_BEFORE_REPLAY;
     if (replay && home.canReadFrom(Map.of())) {
       Engine empty = home.newEngine(new PositionRange(position, home.range.last()));
-      parts.add(new Part(empty, Map.of(), Map.of()));
+      parts.add(new Part(empty, Map.of()));
       finish();
     } else if (lost != null) {
       phase = "waiting for every lane, to start again without its lost state";

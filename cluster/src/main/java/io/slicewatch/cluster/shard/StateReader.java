@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.NewerFormatException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateReader {
   /** An engine, and the offsets from which the lanes must be read to go on with it. */
-  record Part(Engine engine, Map<Integer, Long> offsets, Map<Integer, Long> doubtfulEnds) {}
+  record Part(Engine engine, Map<Integer, Long> offsets) {}
 
   /** The state is from a change that this node has not heard of, so it may be of use later. */
   static final class TooNewException extends IllegalArgumentException {
@@ -78,6 +79,16 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
+  /** Whether a lane has lost entries that this state has not had. */
+  boolean lacksLostEntries() {
+    Map<Integer, Long> offsets = header == null ? Map.of() : header.offsets();
+    return home.map().lanes().stream()
+        .anyMatch(lane -> {
+          Loss loss = lane.open().loss();
+          return loss != null && offsets.getOrDefault(lane.id(), 0L) < loss.endOffset();
+        });
+  }
+
   /** See {@link Restore#isOfOlderFormat}. */
   boolean isOfOlderFormat() {
     return restore.isOfOlderFormat();
@@ -88,7 +99,7 @@ final class StateReader {
       throw new IllegalArgumentException("it is empty");
     }
     restore.finish();
-    return new Part(engine, header.offsets(), header.doubtfulEnds());
+    return new Part(engine, header.offsets());
   }
 
   /** Gives up before {@link #finish} has returned. */

@@ -76,7 +76,7 @@ final class TwinDigests {
           sum.rules.set(rule.index());
           List<Gap> gaps = engine.gaps().gapsThatCount(rule.index());
           sum.mayDiffer |= gaps.stream().anyMatch(Gap::isLocal);
-          sum.lossNs = Math.min(sum.lossNs, lossNs(gaps));
+          sum.lossNs = Math.min(sum.lossNs, lossNs(gaps, cutNs));
           sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
         }
       }
@@ -90,15 +90,15 @@ final class TwinDigests {
     trim(partial);
   }
 
-  /** The lanes' own gaps start earliest and are the same in both twins, so the latest tells. */
-  private static long lossNs(List<Gap> gaps) {
-    return gaps.stream().anyMatch(gap -> gap.reason() == Gap.Reason.FORGOTTEN)
-        ? 0
-        : gaps.stream()
-            .filter(gap -> gap.reason() == Gap.Reason.VANISHED)
-            .mapToLong(Gap::fromNs)
-            .max()
-            .orElse(NO_LOSS);
+  /** Twins have the same gaps, but not from the same times. So their ages are added up. */
+  private static long lossNs(List<Gap> gaps, long cutNs) {
+    long sinceNs = NO_LOSS;
+    for (Gap gap : gaps) {
+      if (gap.reason() == Gap.Reason.FORGOTTEN || gap.reason() == Gap.Reason.VANISHED) {
+        sinceNs = Math.max(0, Math.min(sinceNs, cutNs) - (cutNs - gap.fromNs()));
+      }
+    }
+    return sinceNs;
   }
 
   private void completed(Digest digest) {

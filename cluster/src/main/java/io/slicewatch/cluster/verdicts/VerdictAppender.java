@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
@@ -159,6 +160,11 @@ final class VerdictAppender {
 
   /** If the entries cannot be had now, a later {@link #advance} asks again. */
   private void readBack(UnindexedRuns.Part part) {
+    Loss loss = log.lossAt(part.firstOffset());
+    if (loss != null) {
+      unindexed.remove(part.firstOffset(), loss.endOffset());
+      return;
+    }
     if (offsetsBeingRead.size() == MAX_READS || !offsetsBeingRead.add(part.firstOffset())) {
       return;
     }

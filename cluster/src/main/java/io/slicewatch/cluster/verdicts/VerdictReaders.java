@@ -3,6 +3,7 @@ package io.slicewatch.cluster.verdicts;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
@@ -33,7 +34,6 @@ final class VerdictReaders {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long MAX_WAIT_NS = SECONDS.toNanos(60);
 
-  /** Its places are offsets, and not {@link Cursors}. */
   private record Reader(Address caller, long offset, int maxBytes, @Nullable Long ahead) {
     boolean lacks(long batchOffset, byte[] batch) {
       return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
@@ -42,7 +42,7 @@ final class VerdictReaders {
 
   private final Context context;
   private final Log log;
-  private final Cursors cursors;
+
   private final Map<Reader, Context.Timer> waiting = new LinkedHashMap<>();
   private final RecentBatches recent;
   private final RecentBatches small;
@@ -53,30 +53,24 @@ final class VerdictReaders {
 
   private long readingBytes;
 
-  VerdictReaders(
-      Context context, Log log, Cursors cursors, long memoryBytes, LongSupplier expiredEnd) {
+  VerdictReaders(Context context, Log log, long memoryBytes, LongSupplier expiredEnd) {
     long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
     this.recent = new RecentBatches(log.committedEnd(), recentBytes);
     this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);
     this.maxReadingBytes = memoryBytes / 128;
     this.context = context;
     this.log = log;
-    this.cursors = cursors;
+
     this.expiredEnd = expiredEnd;
   }
 
   void read(Address caller, Read read, long firstKept) {
-    if (log.mayHaveLostEntries()) {
-      // The leap is yet to be committed. The sender asks again.
-      return;
-    }
-    long cursor = Math.max(read.cursor(), cursors.cursorOf(firstKept));
-    long offset = cursors.offsetOf(cursor);
-    Long ahead = read.ahead() == null ? null : cursors.offsetOf(read.ahead());
+    long offset = Math.max(read.cursor(), firstKept);
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
-    Reader reader = new Reader(caller, offset, maxBytes, ahead);
-    if (cursor < cursors.cursorOf(offset)) {
-      send(caller, cursor, Map.of(), offset, Math.max(offset, ahead == null ? 0 : ahead));
+    Reader reader = new Reader(caller, offset, maxBytes, read.ahead());
+    Loss loss = log.lossAt(offset);
+    if (loss != null) {
+      answer(reader, Map.of(), loss.endOffset());
     } else if (offset >= log.committedEnd()) {
       await(reader, read.waitNs());
     } else if (maxBytes == 0) {
@@ -165,20 +159,15 @@ final class VerdictReaders {
       batches.putAll(early);
       ahead = early.isEmpty() ? ahead : early.lastKey() + 1;
     }
-    send(reader.caller(), cursors.cursorOf(reader.offset()), batches, next, ahead);
-  }
-
-  private void send(
-      Address caller, long fromCursor, Map<Long, byte[]> batches, long next, long ahead) {
     context.send(
-        caller,
+        reader.caller(),
         new Page(
-            fromCursor,
-            cursors.cursorOf(next),
-            cursors.cursorOf(log.committedEnd()),
+            reader.offset(),
+            next,
+            log.committedEnd(),
             List.copyOf(batches.values()),
-            batches.keySet().stream().map(cursors::cursorOf).toList(),
-            cursors.cursorOf(ahead),
-            cursors.cursorOf(expiredEnd.getAsLong())));
+            List.copyOf(batches.keySet()),
+            ahead,
+            expiredEnd.getAsLong()));
   }
 }

@@ -78,7 +78,7 @@ public final class VerdictStore implements LogOwner {
   private final Runs runs = new Runs();
   private final StoredValues values = new StoredValues();
   private final Downtime downtime = new Downtime(values, runs);
-  private final Cursors cursors = new Cursors(values);
+
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private Retention retention;
   private long trimOffset;
@@ -135,6 +135,7 @@ public final class VerdictStore implements LogOwner {
 
   @Override
   public void lead(Log log) {
+    appliedEnd = log.committedEnd();
     runs.trim(trimOffset);
     long memoryBytes = services.memoryBytes();
     Trimming trimming = new Trimming(log, runs);
@@ -142,12 +143,9 @@ public final class VerdictStore implements LogOwner {
         new Term(
             log,
             new VerdictAppender(context, log, runs, memoryBytes, trimming::mustWaitForRoom),
-            new VerdictReaders(context, log, cursors, memoryBytes, runs::expiredEnd),
+            new VerdictReaders(context, log, memoryBytes, runs::expiredEnd),
             trimming,
             context.every(TICK_NS, this::tick));
-    if (log.mayHaveLostEntries()) {
-      log.append(cursors.leapAt(log.committedEnd()));
-    }
   }
 
   @Override
@@ -189,7 +187,7 @@ public final class VerdictStore implements LogOwner {
   }
 
   private End bounds() {
-    return new End(cursors.cursorOf(trimOffset), cursors.cursorOf(appliedEnd));
+    return new End(trimOffset, appliedEnd);
   }
 
   private Span span(FindSince find) {
@@ -199,7 +197,7 @@ public final class VerdictStore implements LogOwner {
             .mapToLong(Run::firstOffset)
             .findFirst()
             .orElse(appliedEnd);
-    return new Span(find.number(), cursors.cursorOf(first), cursors.cursorOf(appliedEnd));
+    return new Span(find.number(), first, appliedEnd);
   }
 
   private Summary summary() {

@@ -78,7 +78,9 @@ public sealed interface GapNotice {
 
     /** Its place, unless it was put in front of input that had been logged before it was known. */
     long knownNs() {
-      return gap.reason() == Gap.Reason.FORGOTTEN ? untilNs : atNs;
+      boolean isOfLane =
+          gap.reason() == Gap.Reason.VANISHED && gap.source().equals(Gap.SEVERAL_SOURCES);
+      return isOfLane || gap.reason() == Gap.Reason.FORGOTTEN ? untilNs : atNs;
     }
 
     public boolean isMassLoss() {

@@ -30,12 +30,13 @@ final class SourceRefs {
       long incarnation = definitions.readLong();
       int nameLength = definitions.readCount();
       int name = definitions.skip(nameLength);
+      int source = sources.intern(definitions.array(), name, nameLength, incarnation);
       int[] known = numbers;
       if (ref >= SourceNames.FIRST_PASSING) {
-        int source = sources.intern(definitions.array(), name, nameLength, incarnation);
         passing = (passing == null ? LongStream.builder() : passing).add((long) ref << 32 | source);
-      } else if (ref >= known.length || (int) NUMBER.getAcquire(known, ref) == 0) {
-        put(ref, sources.intern(definitions.array(), name, nameLength, incarnation));
+      } else if (ref >= known.length || (int) NUMBER.getAcquire(known, ref) != source + 1) {
+        // An input that has lost its end gives out that end's numbers again.
+        put(ref, source);
       }
     }
     return passing == null ? NONE_PASSING : passing.build().toArray();

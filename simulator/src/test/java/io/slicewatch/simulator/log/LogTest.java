@@ -173,7 +173,8 @@ class LogTest {
     assertThat(rig.generation()).isEqualTo(1);
 
     rig.change(
-        new LogCommand.Vouch(0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false))
+        new LogCommand.Vouch(
+                0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false, true))
             ::applyTo);
     rig.run(1_000);
     assertCommits();
