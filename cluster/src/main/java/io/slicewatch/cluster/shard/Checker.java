@@ -67,6 +67,7 @@ final class Checker {
     this.reload = reload;
     this.home = home;
     this.digests = digests;
+    digests.setUpgrade(state.stream().mapToLong(Part::upgrade).max().orElseThrow());
     this.sample = sample;
     this.scouting = new Scouting(home);
     this.pace = new Pace(home);
@@ -339,7 +340,8 @@ final class Checker {
             intake.offsets(),
             leastCutNs,
             verdicts.size(),
-            intake.busyBytes());
+            intake.busyBytes(),
+            digests.upgrade());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 

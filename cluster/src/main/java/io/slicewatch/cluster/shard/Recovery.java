@@ -179,11 +179,15 @@ final class Recovery {
     return reader.bytesToReplay() >= (double) Math.max(shortBytes, file.totalBytes() / 2);
   }
 
-  /** Twins' checkpoints have different cuts, so only one of them upgrades its own. */
+  /**
+   * Twins' checkpoints have different cuts, so only one of them should upgrade its own. The first
+   * asks once, in case the second has not waited. If both do, {@link TwinDigests} reunites them.
+   */
   private boolean awaitsUpgradeOf(ShardCopy twin, StateReader reader) {
     return reader.isOfOlderFormat()
-        && twin.id() < home.copy.id()
-        && home.context.monotonicNs() - startedNs < UPGRADE_PATIENCE_NS;
+        && (!failuresByDonor.containsKey(twin.id())
+            || (twin.id() < home.copy.id()
+                && home.context.monotonicNs() - startedNs < UPGRADE_PATIENCE_NS));
   }
 
   private void fetch() {

@@ -146,7 +146,7 @@ public final class Shard implements Actor {
     home.services.sources().charge();
     ShardCopy twin = digests.takeBetterTwin();
     if (running != null && twin != null && home.map().isUp(twin.node())) {
-      LOG.info("{} lacks other events than copy {} does, and takes its state", home, twin.id());
+      LOG.info("{} has had another past than copy {}, and takes its state", home, twin.id());
       dropState();
       recovery.startFrom(twin);
     }

@@ -63,10 +63,12 @@ public interface ShardMessage extends Message {
    * The digest of a range's state with every rule's cut at one time.
    *
    * @param lossNs if the state is in doubt because the cluster lost events or a state, since when
+   * @param upgrade see {@link StateHeader}
    */
-  record Digest(long cutNs, long digest, @Nullable Long lossNs) implements ShardMessage {
+  record Digest(long cutNs, long digest, @Nullable Long lossNs, long upgrade)
+      implements ShardMessage {
     public Digest(long cutNs, long digest) {
-      this(cutNs, digest, null);
+      this(cutNs, digest, null, 0);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
  * @param change the newest change that the copy knew to be in force
  * @param offsets by lane, the first entry with something that some rule had not applied
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
+ * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
  */
 public record StateHeader(
     int version,
@@ -18,6 +19,7 @@ public record StateHeader(
     Map<Integer, Long> offsets,
     long leastCutNs,
     int verdictBatches,
-    long inputBytesPerSecond) {
+    long inputBytesPerSecond,
+    long upgrade) {
   static final int VERSION = 1;
 }

@@ -14,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} if they are of no use, and the caller then closes it.
  */
 final class StateReader {
-  /** An engine, and the offsets from which the lanes must be read to go on with it. */
-  record Part(Engine engine, Map<Integer, Long> offsets) {}
+  /**
+   * An engine, and the offsets from which the lanes must be read to go on with it.
+   *
+   * @param upgrade see {@link StateHeader}
+   */
+  record Part(Engine engine, Map<Integer, Long> offsets, long upgrade) {
+    Part(Engine engine, Map<Integer, Long> offsets) {
+      this(engine, offsets, 0);
+    }
+  }
 
   /** The state is from a change that this node has not heard of, so it may be of use later. */
   static final class TooNewException extends IllegalArgumentException {
@@ -99,7 +107,8 @@ final class StateReader {
       throw new IllegalArgumentException("it is empty");
     }
     restore.finish();
-    return new Part(engine, header.offsets());
+    return new Part(
+        engine, header.offsets(), isOfOlderFormat() ? home.copy.id() + 1 : header.upgrade());
   }
 
   /** Gives up before {@link #finish} has returned. */

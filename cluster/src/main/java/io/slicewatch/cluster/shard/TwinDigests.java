@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only after the cluster has lost events or a state may twins have had different input. Both are
  * right, as each has a gap for what it lacks, and the one that knows less takes the other's state.
+ * So does one of two that have each upgraded a checkpoint of their own.
  */
 final class TwinDigests {
   static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
@@ -45,11 +46,21 @@ final class TwinDigests {
   private final TreeMap<Long, Digest> own = new TreeMap<>();
   private final Deque<Heard> early = new ArrayDeque<>();
   private @Nullable ShardCopy betterTwin;
+  private long upgrade;
   private long compared;
   private long mismatches;
 
   TwinDigests(Home home) {
     this.home = home;
+  }
+
+  /** See {@link StateHeader#upgrade}. */
+  long upgrade() {
+    return upgrade;
+  }
+
+  void setUpgrade(long ofState) {
+    upgrade = ofState;
   }
 
   /** The first time after a cut at which a rule stops. */
@@ -84,7 +95,8 @@ final class TwinDigests {
     if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
       if (!sum.mayDiffer) {
-        completed(new Digest(cutNs, sum.digest, sum.lossNs == NO_LOSS ? null : sum.lossNs));
+        completed(
+            new Digest(cutNs, sum.digest, sum.lossNs == NO_LOSS ? null : sum.lossNs, upgrade));
       }
     }
     trim(partial);
@@ -128,13 +140,16 @@ final class TwinDigests {
     }
     compared++;
     if (digest.digest() == heard.digest.digest()) {
+      upgrade = Math.max(upgrade, heard.digest.upgrade());
       return true;
     }
     long ownNs = Objects.requireNonNullElse(digest.lossNs(), NO_LOSS);
     long twinNs = Objects.requireNonNullElse(heard.digest.lossNs(), NO_LOSS);
     if (ownNs < twinNs || (ownNs == twinNs && ownNs != NO_LOSS && heard.copy < home.copy.id())) {
       betterTwin = home.map().shard(heard.copy);
-    } else if (twinNs == NO_LOSS) {
+    } else if (twinNs == NO_LOSS && digest.upgrade() < heard.digest.upgrade()) {
+      betterTwin = home.map().shard(heard.copy);
+    } else if (twinNs == NO_LOSS && digest.upgrade() == heard.digest.upgrade()) {
       mismatches++;
       Shard.LOG.error(
           "{} and its twin, copy {}, differ at {}. Verdicts of this shard may be wrong."

@@ -33,6 +33,9 @@ final class RowPage extends Due {
   /** For a cold page: when one of its rows was opened, which stands for the age of all. */
   long openedNs;
 
+  /** For a cold page: where its rows' positions are listed, if they are. */
+  Whereabouts.@Nullable Sheet sheet;
+
   long lastDeadlineNs;
 
   /** Whether the rows were appended in order of deadline. */

@@ -28,6 +28,7 @@ final class RowStore implements AutoCloseable {
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
   final Prefetch prefetch = new Prefetch(pages);
+  final Whereabouts whereabouts = new Whereabouts(pages);
 
   /** The rules that keep instances in other rules' rows. */
   final List<Guest> guests = new ArrayList<>();
@@ -143,6 +144,7 @@ final class RowStore implements AutoCloseable {
       return pages.spill(id);
     }
     page.openedNs = openedNs(page);
+    whereabouts.note(page);
     boolean hadRoom = pages.spill(id);
     if (hadRoom) {
       page.table.freezer.afterSpill(pages.count(id), minBatch);

@@ -199,6 +199,7 @@ final class Shelves {
     }
     timers.schedule(page, Timer.NEVER);
     store.holes -= page.rows;
+    store.whereabouts.forget(page);
     pages.free(page.id);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +79,10 @@ final class SnapshotWriter implements Snapshot {
     this.gaps = engine.saveDoubts();
     this.races = engine.races().snapshotEntries(range);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
+    Predicate<RowPage> isOutside = filter == null ? _ -> false : store.whereabouts.outside(filter);
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
-        list(table);
+        list(table, isOutside);
       }
     }
     Chunks.start(out, Chunks.HEAD, 0);
@@ -143,19 +145,27 @@ final class SnapshotWriter implements Snapshot {
     closed = true;
   }
 
-  private void list(Table table) {
+  private void list(Table table, Predicate<RowPage> isOutside) {
     Part part = new Part(table);
-    table.shelves.forEach(page -> {
-      part.pages.push(page.id);
-      part.pages.push(page.usedBytes);
-      waiting.set(page.id);
+    boolean isOfOneLayout = part.guests.stream().allMatch(guest -> leader(guest.table) == leader(table));
+table.shelves.forEach(page -> {
+      if (!isOfOneLayout || !isOutside.test(page)) {
+        part.pages.push(page.id);
+        part.pages.push(page.usedBytes);
+        waiting.set(page.id);
+      }
     });
     if (part.pages.size() > 0) {
       parts.add(part);
     }
   }
 
-  /** Writes some pages of one table, and returns how many. */
+  /** The parameter that gives the top bits of a position. */
+private static int leader(Table table) {
+return table.run.rule.layout().order()[0];
+}
+
+/** Writes some pages of one table, and returns how many. */
   private int writeRun(Part part, int maxPages) {
     startRun(part.table);
     int pages = 0;

@@ -10,7 +10,6 @@ import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -185,7 +184,6 @@ class MemoryUseTest {
   }
 
   @Test
-  @KnownBug("H14")
   void theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk() {
     try (Rig rig = counted(REMEMBERED, Rig.exhaustedBudget())) {
       see(rig, 0, 200_000);
@@ -194,6 +192,31 @@ class MemoryUseTest {
       var _ = Rig.drain(rig.engine.snapshot(new PositionRange(1, 1)));
 
       assertThat(reads).isLessThan(30);
+    }
+  }
+
+  @Test
+  void piecesOfAStateOnDiskHaveEveryInstanceBetweenThem() {
+    try (Rig cold = counted(CHILDREN, Rig.exhaustedBudget());
+        Rig warm = new Rig(CHILDREN)) {
+      for (Rig rig : List.of(cold, warm)) {
+        for (int i = 0; i < 60_000; i++) {
+          rig.emit(i, "hold", "account", "a" + i % 5000, "hold", uuid(i));
+          rig.emit(i, "release", "hold", uuid(i % 3 == 0 ? i / 2 : -1));
+        }
+        rig.advance(SECOND);
+      }
+
+      for (long piece = 0; piece < 256; piece += 15) {
+        PositionRange range = new PositionRange(piece << 56, (piece << 56) + (1L << 55));
+        assertThat(rowsIn(cold, range)).isPositive().isEqualTo(rowsIn(warm, range));
+      }
+    }
+  }
+
+  private static long rowsIn(Rig rig, PositionRange range) {
+    try (Rig piece = new Rig(rig.engine.program(), range, RowEngine.FAMILY_SIZE)) {
+      return piece.restore(Rig.drain(rig.engine.snapshot(range))).engine.rows();
     }
   }
 

@@ -48,6 +48,10 @@ public final class ClusterAccess {
     return runtime.node();
   }
 
+  boolean hearsOtherRelease() {
+    return runtime.peers().hearsOtherRelease();
+  }
+
   long clusterId() {
     return runtime.peers().clusterId();
   }

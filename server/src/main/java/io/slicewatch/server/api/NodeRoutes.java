@@ -68,11 +68,20 @@ final class NodeRoutes {
   }
 
   private Answer override(Gone gone) {
+    refuseBesideOtherRelease();
     return carryOut(new Request.OverrideVoters(Call.required(gone.nodes(), "nodes")));
   }
 
   private Answer vouch(Vouch vouch) {
+    refuseBesideOtherRelease();
     return carryOut(new Request.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
+  }
+
+  /** Both would take running nodes for lost. */
+  private void refuseBesideOtherRelease() {
+    if (cluster.hearsOtherRelease()) {
+      throw HttpFailure.badRequest("nothing was changed: " + Waits.OTHER_RELEASE);
+    }
   }
 
   private Answer carryOut(Request request) {

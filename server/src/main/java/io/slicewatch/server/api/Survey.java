@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 record Survey(
     Reply.NodeView view,
     ClusterMap map,
+    boolean hearsOtherRelease,
     @Nullable ControllerStatus controller,
     Map<Integer, ProcessStatus> processes,
     Map<Integer, LaneStatus> lanes,
@@ -74,12 +75,13 @@ record Survey(
     map.shards()
         .forEach(
             copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
-    return collect(view, map, questions);
+    return collect(view, map, cluster.hearsOtherRelease(), questions);
   }
 
   private record Question(Address to, CompletableFuture<Message> reply) {}
 
-  private static Survey collect(Reply.NodeView view, ClusterMap map, List<Question> questions) {
+  private static Survey collect(
+      Reply.NodeView view, ClusterMap map, boolean hearsOtherRelease, List<Question> questions) {
     ControllerStatus controller = null;
     VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
@@ -99,7 +101,8 @@ record Survey(
         case null, default -> {}
       }
     }
-    return new Survey(view, map, controller, processes, lanes, feeds, logs, shards, verdicts);
+    return new Survey(
+        view, map, hearsOtherRelease, controller, processes, lanes, feeds, logs, shards, verdicts);
   }
 
   /** Null if the lane accepts events. */

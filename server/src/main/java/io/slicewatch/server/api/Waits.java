@@ -39,6 +39,9 @@ final class Waits {
     }
   }
 
+  static final String OTHER_RELEASE =
+      "some nodes run another release, which cannot work with this one. Restart them on the newer release";
+
   private static final int MAX_SOURCES = 20;
   private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
@@ -46,6 +49,10 @@ final class Waits {
   private Waits() {}
 
   static List<Wait> of(Survey survey, List<SourceView> sources) {
+    if (survey.hearsOtherRelease()) {
+      // Those nodes seem to be gone, and every other wait would advise going on without them.
+      return List.of(Wait.onNodes(OTHER_RELEASE, List.of(), ""));
+    }
     List<Wait> waits = new ArrayList<>();
     String notReady = survey.view().notReady();
     if (notReady != null) {

@@ -110,10 +110,20 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
     } else {
+      if (PeerHello.isOfOtherVersion(received, services.peers().clusterId())
+          && isPeer(channel, guard)) {
+        services.peers().heardOtherRelease();
+      }
       warnOfVersion(channel, magic, PeerHello.MAGIC, "peers'");
       warnOfVersion(channel, magic, Protocol.MAGIC, "emitters'");
       refuse(channel, Unpooled.EMPTY_BUFFER);
     }
+  }
+
+  private boolean isPeer(Channel channel, @Nullable Guard guard) {
+    return guard == null
+        ? LocalUser.atOtherEndOf(channel) == LocalUser.TRUSTED
+        : guard.isPeer(requireNonNull(tls).engine().getSession());
   }
 
   private void warnOfVersion(Channel channel, int magic, int ownMagic, String whose) {
@@ -177,7 +187,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   }
 
   private void takePeer(Channel channel, @Nullable Guard guard) {
-    if (guard != null && !guard.isPeer(requireNonNull(tls).engine().getSession())) {
+    if (guard != null && !isPeer(channel, guard)) {
       services.peers().warn(channel.remoteAddress() + " does not have the cluster's key");
       refuse(channel, Unpooled.EMPTY_BUFFER);
       return;
@@ -187,7 +197,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       return;
     }
     Peers.Claim claim = services.peers().judge(hello);
-    if (guard == null && LocalUser.atOtherEndOf(channel) != LocalUser.TRUSTED) {
+    if (guard == null && !isPeer(channel, guard)) {
       services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (claim != Peers.Claim.UNOPPOSED) {

@@ -41,6 +41,18 @@ record PeerHello(
         || (folder != otherFolder && folder != 0 && otherFolder != 0);
   }
 
+  /**
+   * Whether some first bytes are a hello of a cluster in another version, which all begin alike.
+   */
+  static boolean isOfOtherVersion(ByteBuf in, long clusterId) {
+    int magic = in.getInt(in.readerIndex());
+    int headerBytes = Integer.BYTES + Short.BYTES;
+    return magic != MAGIC
+        && magic >>> 8 == MAGIC >>> 8
+        && in.readableBytes() >= headerBytes + Long.BYTES
+        && in.getLong(in.readerIndex() + headerBytes) == clusterId;
+  }
+
   ByteBuf encode() {
     ByteBuf body = Unpooled.buffer();
     body.writeLong(clusterId)

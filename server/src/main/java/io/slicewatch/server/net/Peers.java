@@ -94,6 +94,7 @@ public final class Peers implements AutoCloseable {
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
   private volatile long branch;
+  private volatile long otherReleaseNs = System.nanoTime() - LIVE_FOR_NS;
   private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
 
   /** {@code onDisplaced} hears that another process is this node, and must not let it go on. */
@@ -325,6 +326,15 @@ public final class Peers implements AutoCloseable {
     if (mapped != null && !stillThere) {
       setEndpoint(closed.from(), mapped);
     }
+  }
+
+  void heardOtherRelease() {
+    otherReleaseNs = System.nanoTime();
+  }
+
+  /** Whether a node of this cluster keeps calling, whose release cannot link with this one. */
+  public boolean hearsOtherRelease() {
+    return System.nanoTime() - otherReleaseNs < LIVE_FOR_NS;
   }
 
   void warn(String problem) {

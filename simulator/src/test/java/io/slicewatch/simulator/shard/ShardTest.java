@@ -262,6 +262,35 @@ class ShardTest {
   }
 
   @Test
+  void ofTwinsThatEachUpgradedTheirOwnCheckpointOneTakesTheOthersState() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      List<ShardMessage.Digest> digests = new ArrayList<>();
+      List<Address> askers = new ArrayList<>();
+      Address own = ShardRig.address(rig.copies().getFirst());
+      Address twin = ShardRig.address(rig.copies().get(1));
+      rig.world
+          .network()
+          .addObserver((from, to, message) -> {
+            if (message instanceof ShardMessage.Digest digest && from.equals(own)) {
+              digests.add(digest);
+            } else if (message instanceof ShardMessage.FetchState && to.equals(twin)) {
+              askers.add(from);
+            }
+          });
+      rig.await(() -> !digests.isEmpty());
+
+      ShardMessage.Digest real = digests.getFirst();
+      requireNonNull(rig.world.host(own.node()).actor(own))
+          .receive(twin, new ShardMessage.Digest(real.cutNs(), real.digest() + 1, null, 1));
+      rig.run(15);
+
+      assertThat(askers).contains(own);
+      assertThat(rig.status(rig.copies().getFirst()).phase()).isEqualTo("running");
+      assertThat(rig.status(rig.copies().getFirst()).digestMismatches()).isZero();
+    }
+  }
+
+  @Test
   void anInstanceIsFoundInOneCopyOfOneRange() {
     try (ShardRig rig = new ShardRig(RULES)) {
       Application source = rig.source("till", "pay");
