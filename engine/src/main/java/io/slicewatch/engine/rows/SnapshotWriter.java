@@ -147,8 +147,9 @@ final class SnapshotWriter implements Snapshot {
 
   private void list(Table table, Predicate<RowPage> isOutside) {
     Part part = new Part(table);
-    boolean isOfOneLayout = part.guests.stream().allMatch(guest -> leader(guest.table) == leader(table));
-table.shelves.forEach(page -> {
+    boolean isOfOneLayout =
+        part.guests.stream().allMatch(guest -> leader(guest.table) == leader(table));
+    table.shelves.forEach(page -> {
       if (!isOfOneLayout || !isOutside.test(page)) {
         part.pages.push(page.id);
         part.pages.push(page.usedBytes);
@@ -161,11 +162,11 @@ table.shelves.forEach(page -> {
   }
 
   /** The parameter that gives the top bits of a position. */
-private static int leader(Table table) {
-return table.run.rule.layout().order()[0];
-}
+  private static int leader(Table table) {
+    return table.run.rule.layout().order()[0];
+  }
 
-/** Writes some pages of one table, and returns how many. */
+  /** Writes some pages of one table, and returns how many. */
   private int writeRun(Part part, int maxPages) {
     startRun(part.table);
     int pages = 0;
