@@ -59,7 +59,7 @@ final class Primary implements ClientListener {
   private final Registry registry;
   private final Intake intake;
   private final Newcomers newcomers;
-  
+
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
   private final PostWatch postWatch;
@@ -97,7 +97,7 @@ final class Primary implements ClientListener {
     this.map = map;
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
-    
+
     this.committed = committed;
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
