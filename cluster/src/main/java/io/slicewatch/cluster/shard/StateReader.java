@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.NewerFormatException;
@@ -13,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} if they are of no use, and the caller then closes it.
  */
 final class StateReader {
-  /** An engine, and the offsets from which the lanes must be read to go on with it. */
-  record Part(Engine engine, Map<Integer, Long> offsets, Map<Integer, Long> doubtfulEnds) {}
+  /**
+   * An engine, and the offsets from which the lanes must be read to go on with it.
+   *
+   * @param upgrade see {@link StateHeader}
+   */
+  record Part(Engine engine, Map<Integer, Long> offsets, long upgrade) {
+    Part(Engine engine, Map<Integer, Long> offsets) {
+      this(engine, offsets, 0);
+    }
+  }
 
   /** The state is from a change that this node has not heard of, so it may be of use later. */
   static final class TooNewException extends IllegalArgumentException {
@@ -78,6 +87,16 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
+  /** Whether a lane has lost entries that this state has not had. */
+  boolean lacksLostEntries() {
+    Map<Integer, Long> offsets = header == null ? Map.of() : header.offsets();
+    return home.map().lanes().stream()
+        .anyMatch(lane -> {
+          Loss loss = lane.open().loss();
+          return loss != null && offsets.getOrDefault(lane.id(), 0L) < loss.endOffset();
+        });
+  }
+
   /** See {@link Restore#isOfOlderFormat}. */
   boolean isOfOlderFormat() {
     return restore.isOfOlderFormat();
@@ -88,7 +107,8 @@ final class StateReader {
       throw new IllegalArgumentException("it is empty");
     }
     restore.finish();
-    return new Part(engine, header.offsets(), header.doubtfulEnds());
+    return new Part(
+        engine, header.offsets(), isOfOlderFormat() ? home.copy.id() + 1 : header.upgrade());
   }
 
   /** Gives up before {@link #finish} has returned. */
