@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.Timer;
-import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -11,7 +9,9 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Protocol;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,14 +106,15 @@ final class Herald {
 
   /**
    * Verdicts keep no error bounds, so the worst that this shard has met since, or that a timer can
-   * have had from its start, stands for those of their evidence. But a violation that is stamped before the news counts only if it may be later.
+   * have had from its start, stands for those of their evidence. But a violation that is stamped
+   * before the news counts only if it may be later.
    */
   private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
     long sinceNs = Times.plus(Times.plus(fromNs, -Protocol.MAX_ERROR_NS), -timedForNs(rule));
     long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
-    
+
     long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
     Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
     long astrayNs = firstAstrayNs(rule, keys, wide.gap().fromNs(), gaps);

@@ -379,7 +379,11 @@ final class Judge implements Case.TimerListener {
   }
 
   private void carryOut(
-      Decision decided, Binding binding, Verdict draft, Occasion step, Edges.@Nullable Sparing sparing) {
+      Decision decided,
+      Binding binding,
+      Verdict draft,
+      Occasion step,
+      Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     if (cases.abandoned.has(binding)) {

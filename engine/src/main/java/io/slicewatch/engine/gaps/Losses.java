@@ -156,7 +156,8 @@ final class Losses {
     if (!pins
         && !shape.isScope(shape.mask(trigger))
         && hindsight.mayHaveMattered(event.binding(), event, eventNs)) {
-      judge.concerns(cases.fromRows(event.binding(), null, event.timeNs()), null, null, null, event, drop);
+      judge.concerns(
+          cases.fromRows(event.binding(), null, event.timeNs()), null, null, null, event, drop);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.wire.Tags;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

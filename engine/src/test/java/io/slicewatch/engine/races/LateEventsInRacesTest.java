@@ -36,7 +36,8 @@ class LateEventsInRacesTest extends StampedScenarios {
 
   private void fallsSilent(String type) {
     notice(
-        new GapNotice.Opened(at(500), new Gap(1, "slow", List.of(type), at(500), Gap.Reason.SILENT)));
+        new GapNotice.Opened(
+            at(500), new Gap(1, "slow", List.of(type), at(500), Gap.Reason.SILENT)));
   }
 
   @ParameterizedTest

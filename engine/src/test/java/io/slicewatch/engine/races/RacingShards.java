@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -10,6 +8,8 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
