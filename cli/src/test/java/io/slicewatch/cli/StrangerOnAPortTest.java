@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.security.auth.module.UnixSystem;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.host.NodesUser;
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -60,17 +59,6 @@ class StrangerOnAPortTest {
 
     assertThatThrownBy(() -> client.order(DestinationsCommand.ADD, Map.of("secret", "s")))
         .hasMessageContaining("user 61234 listens there");
-
-    assertHasHeardNothing(stranger);
-  }
-
-  @Test
-  @KnownBug("L33")
-  void norAnythingElseWhileAllNodesAreDown() throws IOException {
-    Listener stranger = listenAs(61234);
-
-    assertThat(new ClusterClient(List.of(stranger.endpoint()), null).isReady(stranger.endpoint()))
-        .isFalse();
 
     assertHasHeardNothing(stranger);
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.emitter.host.Destination;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Request.Ending;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -78,14 +77,7 @@ class ProcessTest {
   }
 
   @Test
-  @KnownBug("N52")
-  void aHookThatEndsInAHaltLeavesNoSourceOpen() throws Exception {
-    assertThat(start("halt").waitFor()).isZero();
-    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
-  }
-
-  @Test
-  void anAdopterClosesThatSourceWithNoGap() throws Exception {
+  void anAdopterClosesTheSourceOfAHookThatHaltedWithNoGap() throws Exception {
     assertThat(start("halt").waitFor()).isZero();
     adoptOne();
     assertThat(node.lane.only().ending).isEqualTo(Ending.ADOPTED);

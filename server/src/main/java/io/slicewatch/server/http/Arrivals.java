@@ -1,14 +1,12 @@
 package io.slicewatch.server.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.net.Greetings;
+import io.slicewatch.server.net.KernelWaits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The port's loop ticks, so a late tick shows that the loop, the process or the whole machine
  * stood still. A post that is read just after such a stall may have come at any moment of it. Any
- * other post has waited only as long as the kernel says, which it measures in its own ticks of 1 to
- * 10 ms. What is left of one of those counts as time on the network.
+ * other post has waited only as long as the kernel says.
  *
  * <p>A post is dated from its first byte, or from the start of a handshake that it waited for. So a
  * slow link widens its bound, and the sweep waits for it meanwhile.
@@ -179,13 +176,12 @@ public final class Arrivals {
   private final Greetings greetings;
   private final Listener listener;
   private final Set<Incoming> incoming = new HashSet<>();
-  private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
+  private final KernelWaits kernel = new KernelWaits();
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
   private long tickBeforeNs = tickNs;
   private long stallStartNs = tickNs;
   private long backlogEndNs = tickNs;
-  private long kernelTickMs = 10;
   private long turnedAwayUntilNs = tickNs;
   private final long startingUntilNs = tickNs + PostDesk.START_PATIENCE.toNanos();
   private PostDesk.@Nullable Kept kept;
@@ -252,15 +248,7 @@ public final class Arrivals {
   }
 
   private long waitedNs(Channel channel, long nowNs) {
-    if (!(channel instanceof EpollSocketChannel socket) || !channel.isOpen()) {
-      return Math.max(0, nowNs - tickNs - TICK_NS);
-    }
-    long waitedMs = socket.tcpInfo(tcpInfo).lastDataRecv();
-    if (waitedMs == 0) {
-      return 0;
-    }
-    kernelTickMs = Math.min(kernelTickMs, waitedMs);
-    return MILLISECONDS.toNanos(waitedMs - kernelTickMs);
+    return kernel.waitedNs(channel).orElse(Math.max(0, nowNs - tickNs - TICK_NS));
   }
 
   private void noticeStall(long nowNs) {

@@ -15,9 +15,11 @@ public final class Greetings {
   static final long FOLLOWS_NS = 200_000_000;
 
   private final Map<Channel, Long> beganNs = new ConcurrentHashMap<>();
+  private final KernelWaits kernel = new KernelWaits();
 
+  /** Its first bytes have just been read, and may have waited to be accepted. */
   void began(Channel channel) {
-    beganNs.put(channel, System.nanoTime());
+    beganNs.put(channel, System.nanoTime() - kernel.waitedNs(channel).orElse(0));
     Sockets.when(channel.closeFuture(), _ -> forget(channel));
   }
 

@@ -197,6 +197,28 @@ class ArrivalsTest {
     }
   }
 
+  @Test
+  void andAHandshakeFromBeforeItWasAccepted() throws Exception {
+    Guard guard = new Guard(ClusterKey.generate(List.of()));
+    try (Port port = TestNode.open(0);
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number());
+        TestNode other = start(null)) {
+      client.getOutputStream().write(new byte[] {0x16, 3, 1, 1});
+      long beganNs = pauseFromTheMiddle();
+
+      port.serve(
+          new Port.Services(other.runtime.peers(), other.runtime.listeners(), _ -> {}, guard));
+
+      long neverNs = beganNs + 1000 * PAUSE_NS;
+      long greetedNs;
+      while ((greetedNs = port.greetings().earliestNs(port.openedNs() - PAUSE_NS, neverNs))
+          == neverNs) {
+        LockSupport.parkNanos(PAUSE_NS / 100);
+      }
+      assertThat(greetedNs - beganNs).isNegative();
+    }
+  }
+
   /** It holds the node's first bytes back for a while. */
   private static final class SlowLink extends Socket {
     long helloReadNs;

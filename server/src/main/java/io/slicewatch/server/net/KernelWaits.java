@@ -1,0 +1,30 @@
+package io.slicewatch.server.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.OptionalLong;
+
+/**
+ * Asks the kernel how long ago a connection's last bytes came. It measures that in its own ticks of
+ * 1 to 10 ms, and what is left of one of those counts as time on the network.
+ */
+public final class KernelWaits {
+  private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
+  private long tickMs = 10;
+
+  /** It is empty if the kernel cannot be asked. */
+  public synchronized OptionalLong waitedNs(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !channel.isOpen()) {
+      return OptionalLong.empty();
+    }
+    long waitedMs = socket.tcpInfo(tcpInfo).lastDataRecv();
+    if (waitedMs == 0) {
+      return OptionalLong.of(0);
+    }
+    tickMs = Math.min(tickMs, waitedMs);
+    return OptionalLong.of(MILLISECONDS.toNanos(waitedMs - tickMs));
+  }
+}
