@@ -6,6 +6,7 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
@@ -119,9 +120,10 @@ public final class Rehearsal {
     long types = 0;
     long fromNs = Long.MAX_VALUE;
     for (Map.Entry<String, Long> late : overdue.entrySet()) {
-      long bits = late.getValue() < timeNs ? shape.writerBits(List.of(late.getKey())) : 0;
+      long lastKnownNs = Times.plus(late.getValue(), -marginNs);
+      long bits = lastKnownNs < timeNs ? shape.writerBits(List.of(late.getKey())) : 0;
       types |= bits;
-      fromNs = bits == 0 ? fromNs : Math.min(fromNs, late.getValue() + 1);
+      fromNs = bits == 0 ? fromNs : Math.min(fromNs, lastKnownNs + 1);
     }
     Cases cases = Objects.requireNonNullElse(doubted.get(), rowsAlone);
     long earliestNs = Standing.openedNs(row, engine.cutNs(shape.version.index()) + 1) - marginNs;
