@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.shard;
 
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The first chunk of a copy's saved state. Batches of unpublished verdicts follow it, and then an
@@ -10,8 +9,7 @@ import java.util.Objects;
  * @param change the newest change that the copy knew to be in force
  * @param offsets by lane, the first entry with something that some rule had not applied
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
- * @param doubtfulEnds by lane, the last loss of entries that the state allows for. See {@link
- *     Restores}
+ * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
  */
 public record StateHeader(
     int version,
@@ -22,11 +20,6 @@ public record StateHeader(
     long leastCutNs,
     int verdictBatches,
     long inputBytesPerSecond,
-    Map<Integer, Long> doubtfulEnds) {
+    long upgrade) {
   static final int VERSION = 1;
-
-  /** Earlier releases stored no losses. */
-  public StateHeader {
-    doubtfulEnds = Objects.requireNonNullElse(doubtfulEnds, Map.of());
-  }
 }
