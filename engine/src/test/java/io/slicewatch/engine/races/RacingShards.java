@@ -9,6 +9,8 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
@@ -29,6 +31,7 @@ final class RacingShards {
   private record Entry(List<Integer> events, long frontierNs) {}
 
   final List<Verdict> verdicts = new ArrayList<>();
+  private final List<LateNews> lateNews = new ArrayList<>();
 
   /** How many bindings the engines still kept something about at the end. */
   long keptBindings;
@@ -148,6 +151,14 @@ final class RacingShards {
     return this;
   }
 
+  /** The violations that the late news takes back. */
+  List<Verdict> withdrawn() {
+    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews);
+    return verdicts.stream()
+        .filter(verdict -> withdrawer.wantsLike(verdict) && withdrawer.review(verdict) != null)
+        .toList();
+  }
+
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
     shard.engine.close();
@@ -166,6 +177,7 @@ final class RacingShards {
       sources.forEach(name -> names.put(sources.indexOf(name), name, Stamped.incarnationOf(name)));
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
+      engine.gaps().onLateNews(lateNews::add);
       this.inbox = new Inbox(program, table, null);
       inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);
