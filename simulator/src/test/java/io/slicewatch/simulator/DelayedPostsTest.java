@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events posted without times, which the cluster's own troubles keep from arriving promptly. */
 class DelayedPostsTest {
@@ -70,6 +72,33 @@ class DelayedPostsTest {
     run(6);
 
     assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  /** Lanes no longer wait for that node, so it must not keep the post from another. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasLongBeenCutOffTurnsPostsAwayAtOnceUntilItIsBack(boolean ledTheLane) {
+    settleOne();
+    int node = ledTheLane ? cluster.map().log(0).primary().node() : bystander().id();
+    world.network().isolate(node);
+    run(40);
+
+    assertThat(sendTo(node, "other", "a")).contains(new PostDesk.CutOff());
+
+    world.network().healAll();
+    run(5);
+    assertThat(sendTo(node, "other", "a")).containsInstanceOf(Post.Taken.class);
+  }
+
+  @Test
+  void butOneThatWasPausedPassesOnWhatItHeld() {
+    settleOne();
+    Host paused = bystander();
+    paused.pause();
+    run(40);
+    paused.resume();
+
+    assertThat(sendTo(paused.id(), "other", "a")).isNotEqualTo(Optional.of(new PostDesk.CutOff()));
   }
 
   @Test
@@ -366,8 +395,11 @@ class DelayedPostsTest {
   }
 
   private Optional<Message> send(String type, String id) {
+    return sendTo(cluster.map().log(0).primary().node(), type, id);
+  }
+
+  private Optional<Message> sendTo(int node, String type, String id) {
     Post post = new Posted(RuleSet.compile(RULES)).event("client", type, id).numbered(sequence);
-    int node = cluster.map().log(0).primary().node();
     long nowNs = world.host(node).monotonicNs();
     PostDesk.Submit submit = new PostDesk.Submit(post, false, !mayBeDelayed, nowNs, nowNs);
     return operator.await(PostDesk.address(node), submit, Duration.ofMillis(400));

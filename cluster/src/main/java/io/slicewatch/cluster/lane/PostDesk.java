@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostDesk implements Actor {
   /**
-   * A post from this node's port. The answer is its lane's, or {@link Unanswered}. Times are by the
+   * A post from this node's port. The answer is its lane's, {@link Unanswered} or {@link CutOff}. Times are by the
    * node's monotonic clock.
    *
    * @param post has no arrival yet, and no numbers in parts that the node is to number
@@ -90,6 +90,9 @@ public final class PostDesk implements Actor {
 
   /** The lane did not answer in time. It has taken all of the post or none. */
   public record Unanswered(int lane) implements Message {}
+
+  /** The node reaches no lane, and has passed nothing on. The client should turn to another. */
+  public record CutOff() implements Message {}
 
   /**
    * Every post that reached the port before this monotonic time has been submitted. A desk that is
@@ -203,6 +206,7 @@ public final class PostDesk implements Actor {
   private final Context context;
   private final NodeServices services;
   private final ClusterClock clock;
+  private final LaneReach reach;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
@@ -220,6 +224,7 @@ public final class PostDesk implements Actor {
     this.services = services;
     this.clock = services.clock();
     this.map = map;
+    this.reach = new LaneReach(context, this::postLanes);
     // A late answer to an earlier process must find no post.
     this.nextId = context.random().nextLong();
   }
@@ -238,7 +243,11 @@ public final class PostDesk implements Actor {
     switch (message) {
       case Submit submit -> submit(from, submit);
       case Return answer -> answered(answer);
-      case Ask _ -> context.send(from, report());
+      case Ask _ -> {
+        reach.start();
+        context.send(from, report());
+      }
+      case LaneReach.Probe answer -> reach.trust(answer.lane());
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -274,6 +283,14 @@ public final class PostDesk implements Actor {
     }
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
     postedNs = timedByArrival ? clock.nowNs() : postedNs;
+    if (timedByArrival) {
+      reach.start();
+    }
+    if (timedByArrival && before == null && reach.hasLost(lane)) {
+      turnedAwayNs = clock.nowNs();
+      context.send(caller, reach.hasLostAll() ? new CutOff() : new Unanswered(lane));
+      return;
+    }
     Post post = submit.post();
     if (first.numbering() != Post.Numbering.CLIENT) {
       Post.Loan had = before == null ? null : before.forward.post().loan();
@@ -378,7 +395,11 @@ public final class PostDesk implements Actor {
   }
 
   private void follow(ClusterMap newer) {
+    List<LogChain> before = postLanes();
     map = newer;
+    before.stream()
+        .filter(lane -> map.log(lane.id()).open().epoch() != lane.open().epoch())
+        .forEach(lane -> reach.trust(lane.id()));
     for (Open post : open.values()) {
       if (map.log(post.lane).open().epoch() != post.epoch) {
         requireNonNull(post.resending).cancel();

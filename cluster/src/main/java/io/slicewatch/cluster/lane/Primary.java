@@ -192,6 +192,7 @@ final class Primary implements ClientListener {
       case PostDesk.Forward forward ->
           forerunners.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
       case LaneMessage.Past past -> forerunners.heard(past);
+      case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> postWatch.expect(expect.types());
       case PostDesk.Report report -> {
         postWatch.heard(from.node(), report);

@@ -105,7 +105,8 @@ final class RefusedPost {
     long mostNs = events.values().stream().mapToLong(Span::untilNs).max().orElse(latestNs);
     if (skipping != null) {
       long skippedNs = skipping.lastNs > 0 ? skipping.lastNs + 1 : promisedNs + 1;
-      leastNs = Math.max(1, Math.min(leastNs, skippedNs - errorNs));
+      skippedNs = Math.max(skippedNs - errorNs, skipping.postedPromiseNs + 1);
+      leastNs = Math.max(1, Math.min(leastNs, skippedNs));
       mostNs = Math.max(mostNs, nowNs + errorNs);
     }
     this.fromNs = leastNs;

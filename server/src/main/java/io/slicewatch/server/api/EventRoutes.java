@@ -209,6 +209,7 @@ final class EventRoutes {
       case null -> throw HttpFailure.unavailable("this node is too busy to answer");
       case PostDesk.Reread reread -> throw new Outdated(reread);
       case Post.Busy busy -> throw new HttpFailure(429, busy.reason());
+      case PostDesk.CutOff _ -> throw HttpFailure.elsewhere("this node reaches no lane");
       case PostDesk.Unanswered silent ->
           throw HttpFailure.unavailable(
               "lane " + silent.lane() + " is not answering; see 'slicewatch status'");

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
@@ -33,7 +34,8 @@ enum Traffic {
     } else if (envelope.message() instanceof VerdictMessage.Publish publish && publish.isSmall()) {
       return LOG;
     } else if (envelope.message() instanceof PostDesk.Ask
-        || envelope.message() instanceof PostDesk.Report) {
+        || envelope.message() instanceof PostDesk.Report
+        || envelope.message() instanceof LaneReach.Probe) {
       return LOG;
     }
     return from.kind() == Address.Kind.LOG && to.kind() == Address.Kind.LOG ? LOG : BULK;

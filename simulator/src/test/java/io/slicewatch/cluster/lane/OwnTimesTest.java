@@ -394,6 +394,30 @@ class OwnTimesTest {
     assertThat(rig.transcript).endsWith("refused k1499");
   }
 
+  @Test
+  void theGapOfAMissingPostStartsAtTheLastPromiseAndNotAtTheLastEvent() {
+    Post.OwnTimes none = new Post.OwnTimes(0, rig.nowNs() - 1, false);
+    send(new Posted(RULES).line("shop", "tick", "a", rig.nowNs(), Post.ABSENT, false).as(Post.Numbering.CLIENT, 1, 0, none));
+    rig.run(5000);
+    long promisedNs = rig.nowNs();
+    promiseAt(1, promisedNs);
+
+    promiseAt(2, rig.nowNs());
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+    promiseAt(2, rig.nowNs());
+    rig.run(2000);
+
+    assertThat(rig.notices)
+        .filteredOn(GapNotice.Stretch.class::isInstance)
+        .isNotEmpty()
+        .allMatch(notice -> ((GapNotice.Stretch) notice).gap().fromNs() == promisedNs + 1);
+  }
+
+  private void promiseAt(long sequence, long promiseNs) {
+    Post.Part part = part(new Post.OwnTimes(0, promiseNs, false), sequence);
+    send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
