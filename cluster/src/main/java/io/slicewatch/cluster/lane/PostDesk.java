@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostDesk implements Actor {
   /**
-   * A post from this node's port. The answer is its lane's, {@link Unanswered} or {@link CutOff}. Times are by the
-   * node's monotonic clock.
+   * A post from this node's port. The answer is its lane's, {@link Unanswered} or {@link CutOff}.
+   * Times are by the node's monotonic clock.
    *
    * @param post has no arrival yet, and no numbers in parts that the node is to number
    * @param refused whether the post is only to be made a gap. Its lines are what could be read

@@ -397,7 +397,10 @@ class OwnTimesTest {
   @Test
   void theGapOfAMissingPostStartsAtTheLastPromiseAndNotAtTheLastEvent() {
     Post.OwnTimes none = new Post.OwnTimes(0, rig.nowNs() - 1, false);
-    send(new Posted(RULES).line("shop", "tick", "a", rig.nowNs(), Post.ABSENT, false).as(Post.Numbering.CLIENT, 1, 0, none));
+    send(
+        new Posted(RULES)
+            .line("shop", "tick", "a", rig.nowNs(), Post.ABSENT, false)
+            .as(Post.Numbering.CLIENT, 1, 0, none));
     rig.run(5000);
     long promisedNs = rig.nowNs();
     promiseAt(1, promisedNs);
