@@ -20,6 +20,8 @@ public interface Lookahead {
    *
    * @param around in the trace's order: the events after {@code cutNs} that may have happened by
    *     {@code horizonNs}, and the earlier ones that may have happened after any of those
+   * @param rules loses those that must stay at the cut for now, since a turn is too short for the
+   *     races of one. They need another call
    * @param cutNs the rules' cut
    * @param horizonNs every later event that is not shown truly happened after this time
    */

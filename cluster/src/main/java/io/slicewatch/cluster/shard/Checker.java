@@ -195,7 +195,7 @@ final class Checker {
           home.mishaps.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
         hasWorkLeft |=
             intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
-                && parts.crowds(engine).isAnyInside();
+                && (parts.crowds(engine).isAnyInside() || engine.races().isBusy());
       }
     }
     scouting.endIfOvertaken(parts);

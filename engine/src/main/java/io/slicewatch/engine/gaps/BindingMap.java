@@ -207,7 +207,18 @@ public final class BindingMap {
 
   /** Visits every entry, in no fixed order. The visitor must not change the map. */
   public void forEach(Visitor visitor) {
-    for (int place = 0; slots != null && place < slots.size(); place++) {
+    forEach(0, size(), visitor);
+  }
+
+  /** Returns the binding at a place in that order, which lasts until the map changes. */
+  public Binding at(int place) {
+    Slots all = Objects.requireNonNull(slots);
+    return all.binding(all.at(place));
+  }
+
+  /** Visits those from one place in that order up to another. */
+  public void forEach(int from, int to, Visitor visitor) {
+    for (int place = from; slots != null && place < to; place++) {
       int slot = slots.at(place);
       visitor.visit(slots.binding(slot), slots.value(slot), slots.dueNs(slot));
     }

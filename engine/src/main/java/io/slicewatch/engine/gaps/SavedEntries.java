@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -21,6 +23,14 @@ import org.jspecify.annotations.Nullable;
 public final class SavedEntries {
   private static final int PIECE_BYTES = 192 << 10;
 
+  /** A piece reads no more pages than this, however few of their entries are wanted. */
+  private static final int PIECE_PAGES = 48;
+
+  /** The pages of an archive that are yet to be read. They need no copy, since they never change. */
+  private record Held(
+      int rule, int mapIndex, Archive archive, BitSet pages, Predicate<Binding> isWanted) {}
+
+  private final Deque<Held> held = new ArrayDeque<>();
   private final Room room;
   private final Deque<Room.Area> pieces = new ArrayDeque<>();
   private final ByteWriter piece = new ByteWriter(0);
@@ -37,15 +47,21 @@ public final class SavedEntries {
           piece.writeVarint(rule);
           piece.writeVarint(mapIndex);
         }
-        DoubtCodec.writeBinding(piece, binding);
-        piece.writeBytes(value);
-        piece.writeLong(dueNs);
+        new Archive.Entry(binding, value, dueNs).write(piece);
       }
       if (piece.size() >= PIECE_BYTES) {
         endPiece();
       }
     });
     endPiece();
+  }
+
+  /** Does the same for a map that may be partly on disk. */
+  public void add(int rule, int mapIndex, SpillingMap map, Predicate<Binding> isWanted) {
+    add(rule, mapIndex, map.near, isWanted);
+    if (map.size() > map.near.size()) {
+      held.add(new Held(rule, mapIndex, map.archive, map.archive.hold(), isWanted));
+    }
   }
 
   private void endPiece() {
@@ -81,16 +97,37 @@ public final class SavedEntries {
   public byte @Nullable [] next() {
     Room.Area area = pieces.poll();
     if (area == null) {
-      return null;
+      return held.isEmpty() ? null : readPages(held.getFirst());
     }
     byte[] bytes = area.getBytes(0, (int) area.size());
     area.free();
     return bytes;
   }
 
+  private byte[] readPages(Held from) {
+    ByteWriter out = new ByteWriter(PIECE_BYTES);
+    out.writeVarint(from.rule);
+    out.writeVarint(from.mapIndex);
+    for (int page : from.pages.stream().limit(PIECE_PAGES).toArray()) {
+      from.archive.read(page).stream()
+          .filter(entry -> from.isWanted.test(entry.binding()))
+          .forEach(entry -> entry.write(out));
+      from.archive.release(from.pages, page);
+    }
+    if (from.pages.isEmpty()) {
+      held.removeFirst();
+    }
+    return out.toArray();
+  }
+
   /** Frees the pieces that were not taken. */
   public void close() {
     pieces.forEach(Room.Area::free);
     pieces.clear();
+    for (Held each : held) {
+      Arrays.stream(each.pages.stream().toArray())
+          .forEach(page -> each.archive.release(each.pages, page));
+    }
+    held.clear();
   }
 }

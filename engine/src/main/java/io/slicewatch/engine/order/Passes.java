@@ -244,6 +244,7 @@ final class Passes {
     long cutNs = cohort.cutNs();
     long afterNs = view.lookBackNs(cutNs);
     long aheadNs = Math.max(LEAST_AHEAD_NS, view.bounds(stopNs, stopNs).spanNs());
+    int given = rules.cardinality();
     while (true) {
       long wantedNs = Math.min(cohort.frontierNs(), Times.plus(stopNs, aheadNs));
       long horizonNs =
@@ -273,7 +274,9 @@ final class Passes {
       if (awaitsInput) {
         lookahead.await(rules, horizonNs);
       }
-      if (awaitsInput || untilNs > cutNs) {
+      if (rules.cardinality() < given && (rules.isEmpty() || awaitsInput || untilNs > cutNs)) {
+        return Went.ON;
+      } else if (awaitsInput || untilNs > cutNs) {
         held.unload(Long.MIN_VALUE, view.lookBackNs(untilNs));
         return !awaitsInput && untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
       } else if (horizonNs < wantedNs) {

@@ -42,7 +42,8 @@ public final class EarlyJudge {
     RacedBinding start = kept.start(engine, binding);
     SliceReplay replay =
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs), false);
-    return !replay.hasRaced()
+    return replay.play(Long.MAX_VALUE)
+        && !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
         && hasMargins(
             kept.steps(), start.trace(), events, timeNs, errorInStoryNs(kept, binding, events));

@@ -29,6 +29,9 @@ final class Orders {
   private static final int FEW_STEPS = 2000;
   private static final int MOST_SCENARIOS = 512;
 
+  /** A computed timer that starts itself may widen one scenario for ever. */
+  private static final int MOST_WIDENINGS = 4;
+
   /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
@@ -165,11 +168,11 @@ final class Orders {
     ScenarioSet met = new ScenarioSet();
     Deque<Scenario> waiting = new ArrayDeque<>(fireBefore(scenarios, span.firstNs()));
     stepsLeft = waiting.isEmpty() ? -1 : stepsLeft;
-    while (!waiting.isEmpty() && stepsLeft-- >= 0) {
+    for (int added = 0; !waiting.isEmpty() && stepsLeft-- >= 0; ) {
       Scenario scenario = waiting.remove();
       if (!met.add(scenario)) {
         continue;
-      } else if (met.size() > MOST_SCENARIOS) {
+      } else if (met.size() > MOST_SCENARIOS || ++added > MOST_WIDENINGS * MOST_SCENARIOS) {
         stepsLeft = -1;
       }
       for (int level = 0; level <= scenario.top(); level++) {
@@ -177,7 +180,9 @@ final class Orders {
         if (due.possible().firstNs() < byNs) {
           // If it overtakes the event, then the two race.
           Span racing = due.timeNs() >= event.timeNs() ? due.racing().hull(span) : due.racing();
-          waiting.addAll(fire(scenario, level, racing));
+          for (Scenario fired : fire(scenario, level, racing)) {
+            waiting.add(fired.with(level, steps.enteredBy(fired.instances()[level], byNs)));
+          }
         }
       }
     }

@@ -64,6 +64,7 @@ final class RaceSearch {
   private final long horizonNs;
   private final Set<Searched> searched = new HashSet<>();
   private long untilNs;
+  private boolean isCutShort;
   private long mostEarlyNs;
   private long mostLateNs;
   private int mostErrorNs;
@@ -100,6 +101,11 @@ final class RaceSearch {
   /** How far the rules can go before an event that is not shown could race with a step. */
   long untilNs() {
     return untilNs;
+  }
+
+  /** Whether they stop sooner than that, since many bindings that are on disk are due. */
+  boolean isCutShort() {
+    return isCutShort;
   }
 
   /** The worst {@link ErrorGrade} of the block's events. */
@@ -365,7 +371,9 @@ final class RaceSearch {
   void searchRaced(BitSet doubting) {
     for (int rule = doubting.nextSetBit(0); rule >= 0; rule = doubting.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule.apply(rule);
-      races.raced.forEachDueBy(untilNs, due -> pick(races, due, Kin.IN_BLOCK));
+      long byNs = races.raced.forEachDue(cutNs, untilNs, due -> pick(races, due, Kin.IN_BLOCK));
+      isCutShort |= byNs < untilNs;
+      untilNs = byNs;
     }
     for (int link = 0; !doubting.isEmpty() && link < chains.links.count; link++) {
       for (Use use : chains.keySet(link).uses) {

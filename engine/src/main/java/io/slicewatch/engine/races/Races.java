@@ -1,5 +1,15 @@
 package io.slicewatch.engine.races;
 
+import java.util.Iterator;
+import java.util.function.IntPredicate;
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
+import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -44,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 public final class Races implements Lookahead, VerdictSink {
   private static final int FORMAT = 2;
 
+  /** A whole window of hand-offs fits in a turn, so that its rule stays with the others. */
+  private static final int WORK_PER_STEP = 8;
+
   /** It has all that is kept by binding in line, and not in pieces. */
   private static final int FIRST_FORMAT = 1;
 
@@ -58,6 +71,8 @@ public final class Races implements Lookahead, VerdictSink {
 
   private final Engine engine;
   private final VerdictSink sink;
+  private final Slabs slabs;
+  private final Pages pages;
   private final Room room = new Room();
   private final Glimpse scratch = new Glimpse();
 
@@ -75,6 +90,18 @@ public final class Races implements Lookahead, VerdictSink {
   private Overlaps overlaps = new Overlaps();
   private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
+
+  /** The rules that may have kept bindings. */
+  private final BitSet keeping = new BitSet();
+
+  /** By rule, the replays that a turn was too short for. */
+  private final Map<Integer, Hearing> adjourned = new TreeMap<>();
+
+  /** Whether the last stretch may have ended for another reason than the present frontier. */
+  private boolean mayGoOn;
+
+  private long workPerTurn;
+  private IntPredicate stoppable = _ -> false;
   private @Nullable Program program;
   private @Nullable KeyChains chains;
   private ChainKinds kinds = new ChainKinds(this::ofRule);
@@ -82,7 +109,9 @@ public final class Races implements Lookahead, VerdictSink {
   private Runnable whenApplied = () -> {};
 
   /** Reasons for an engine, which must send all its verdicts through here. */
-  public Races(Engine engine, VerdictSink sink) {
+  public Races(Engine engine, Slabs slabs, Pages pages, VerdictSink sink) {
+    this.slabs = slabs;
+    this.pages = pages;
     this.engine = engine;
     this.sink = sink;
     Arrays.fill(gradeUntilNs, Long.MIN_VALUE);
@@ -101,6 +130,7 @@ public final class Races implements Lookahead, VerdictSink {
     followProgram();
     RuleRaces races = ofRule(rule);
     long cutNs = engine.cutNs(rule);
+    adjourned.remove(rule);
     tidy(races, cutNs);
     AtomicBoolean mayRace =
         new AtomicBoolean(
@@ -118,6 +148,11 @@ public final class Races implements Lookahead, VerdictSink {
   @Override
   public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
     followProgram();
+    OptionalLong resumed = resume(rules, cutNs, stopNs, horizonNs);
+    mayGoOn = resumed.orElse(cutNs) > cutNs;
+    if (resumed.isPresent()) {
+      return resumed.getAsLong();
+    }
     chains =
         chains != null ? chains : new KeyChains(new KeyLinks(engine.program(), engine.range()));
     chains.link(around);
@@ -143,37 +178,116 @@ public final class Races implements Lookahead, VerdictSink {
     search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
     search.searchEvents(overlaps, kinds, shortestTimerNs);
     search.searchRaced(doubting);
-    long untilNs = replay(search, slices, cutNs, horizonNs);
+    long untilNs = replay(search, slices, rules, new Stretch(cutNs, search.untilNs(), horizonNs));
     if (untilNs > cutNs) {
-      startJudging(rules, new FailureJudge(engine, slices, cutNs));
-      gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
-      hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
-      rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
-      if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
-        Stretch given = new Stretch(cutNs, untilNs, horizonNs);
-        whenApplied = () -> noteBadTimes(around, rules, given);
-      }
+      mayGoOn = search.isCutShort();
+      admit(rules, slices, new Stretch(cutNs, untilNs, horizonNs), search.grade());
     }
     return untilNs;
   }
 
-  /** Replays what was picked, as far as every failure can be judged, and returns that time. */
-  private long replay(RaceSearch search, Slices slices, long cutNs, long horizonNs) {
-    for (long untilNs = search.untilNs(); untilNs > cutNs; ) {
-      Stretch stretch = new Stretch(cutNs, untilNs, horizonNs);
-      List<Replays> all =
-          search.picking.stream()
-              .map(races -> new Replays(engine, races, slices, stretch))
-              .toList();
-      long undecidedNs = all.stream().mapToLong(Replays::undecidedNs).min().orElse(Long.MAX_VALUE);
-      if (undecidedNs == Long.MAX_VALUE) {
-        all.forEach(Replays::keep);
-        return untilNs;
-      }
-      untilNs = undecidedNs - 1;
+  /** Gets ready for the rows to take a stretch. */
+  private void admit(BitSet rules, Slices slices, Stretch stretch, int grade) {
+    startJudging(rules, new FailureJudge(engine, slices, stretch.cutNs()));
+    gradeUntilNs[grade] = Math.max(gradeUntilNs[grade], stretch.untilNs());
+    hasSeenErrors |= grade != ErrorGrade.EXACT;
+    rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
+    if (ErrorGrade.errorNs(grade) > StoredTimes.USUAL_ERROR_NS) {
+      whenApplied = () -> noteBadTimes(slices.chains.block(), rules, stretch);
     }
-    search.picking.forEach(RuleRaces::forgetStretch);
-    return cutNs;
+  }
+
+  /**
+   * Replays what was picked, as far as every failure can be judged, and returns that time. A rule
+   * for which that takes too long is adjourned, and taken out of {@code rules}.
+   */
+  private long replay(RaceSearch search, Slices slices, BitSet rules, Stretch wanted) {
+    List<Hearing> hearings = new ArrayList<>();
+    search.picking.forEach(
+        races -> hearings.add(new Hearing(engine, races, slices, wanted, search.grade())));
+    long untilNs = wanted.untilNs();
+    for (long triedNs = Long.MIN_VALUE; triedNs != untilNs && untilNs > wanted.cutNs(); ) {
+      triedNs = untilNs;
+      for (Iterator<Hearing> each = hearings.iterator(); each.hasNext(); ) {
+        Hearing hearing = each.next();
+        hearing.endBy(untilNs);
+        if (play(hearing)) {
+          untilNs = hearing.stretch().untilNs();
+        } else {
+          each.remove();
+          adjourn(hearing, rules);
+        }
+      }
+    }
+    if (untilNs <= wanted.cutNs()) {
+      hearings.forEach(hearing -> hearing.races.forgetStretch());
+      return wanted.cutNs();
+    }
+    hearings.forEach(this::keep);
+    return untilNs;
+  }
+
+  private boolean play(Hearing hearing) {
+    boolean mayStop = stoppable.test(hearing.races.rule().index());
+    return hearing.play(mayStop ? hearing.races.steps().work + workPerTurn : Long.MAX_VALUE);
+  }
+
+  private void adjourn(Hearing hearing, BitSet rules) {
+    int rule = hearing.races.rule().index();
+    rules.clear(rule);
+    adjourned.put(rule, hearing);
+    // Its last stretch may have been interrupted, and is over.
+    judges[rule] = null;
+    judging.clear(rule);
+  }
+
+  private void keep(Hearing hearing) {
+    hearing.keep();
+    keeping.set(hearing.races.rule().index());
+  }
+
+  /**
+   * Goes on with the hearings of some rules that were adjourned. Those that are not over are taken
+   * out of {@code rules}, and so is every other rule if one is. Then it returns how far that one
+   * may go.
+   */
+  private OptionalLong resume(BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    for (int rule : adjourned.keySet().stream().filter(rules::get).toList()) {
+      Hearing hearing = Objects.requireNonNull(adjourned.get(rule));
+      if (hearing.stretch().cutNs() != cutNs
+          || hearing.races.mayMeetGaps == engine.gaps().interest(rule).isIdle()) {
+        adjourned.remove(rule);
+        continue;
+      }
+      hearing.endBy(stopNs);
+      if (!play(hearing)) {
+        rules.clear(rule);
+      } else if (!hearing.isStuck()) {
+        adjourned.remove(rule);
+        rules.clear();
+        rules.set(rule);
+        keep(hearing);
+        admit(rules, hearing.slices, hearing.stretch(), hearing.grade);
+        return OptionalLong.of(hearing.stretch().untilNs());
+      } else if (horizonNs <= hearing.stretch().horizonNs()) {
+        // Another search would end in the same way, and take as many turns.
+        return OptionalLong.of(cutNs);
+      } else {
+        adjourned.remove(rule);
+      }
+    }
+    return rules.isEmpty() ? OptionalLong.of(cutNs) : OptionalLong.empty();
+  }
+
+  /** See {@link Engine#startTurn}. */
+  public void startTurn(int steps, IntPredicate mayStop) {
+    workPerTurn = (long) WORK_PER_STEP * steps;
+    stoppable = mayStop;
+  }
+
+  /** Whether some rule's replays have been adjourned, so that another turn would get further. */
+  public boolean isBusy() {
+    return adjourned.values().stream().anyMatch(hearing -> !hearing.isStuck());
   }
 
   private void startJudging(BitSet rules, FailureJudge judge) {
@@ -205,7 +319,7 @@ public final class Races implements Lookahead, VerdictSink {
   public void applied() {
     whenApplied.run();
     whenApplied = () -> {};
-    boolean isNeeded = false;
+    boolean isNeeded = adjourned.values().stream().anyMatch(each -> each.slices.chains.equals(chains));
     for (int rule = judging.nextSetBit(0); rule >= 0; rule = judging.nextSetBit(rule + 1)) {
       if (engine.isInterrupted(rule)) {
         isNeeded |= Objects.requireNonNull(judges[rule]).reads(chains);
@@ -257,7 +371,9 @@ public final class Races implements Lookahead, VerdictSink {
 
   @Override
   public void await(BitSet rules, long frontierNs) {
-    rules.stream().forEach(rule -> awaitedNs[rule] = frontierNs);
+    if (!mayGoOn) {
+      rules.stream().forEach(rule -> awaitedNs[rule] = frontierNs);
+    }
   }
 
   @Override
@@ -321,6 +437,7 @@ public final class Races implements Lookahead, VerdictSink {
       return;
     }
     program = engine.program();
+    adjourned.clear();
     int known = byRule.length;
     int rules = program.rules().size();
     byRule = Arrays.copyOf(byRule, rules);
@@ -340,7 +457,7 @@ public final class Races implements Lookahead, VerdictSink {
   RuleRaces ofRule(int rule) {
     RuleRaces races = byRule[rule];
     if (races == null) {
-      races = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
+      races = new RuleRaces(engine, engine.program().rule(rule), room, slabs, pages, scratch);
       byRule[rule] = races;
     }
     return races;
@@ -370,8 +487,8 @@ public final class Races implements Lookahead, VerdictSink {
   public SavedEntries snapshotEntries(PositionRange part) {
     SavedEntries saved = new SavedEntries(room);
     for (RuleRaces races : byRule) {
-      for (int map = 0; races != null && map < races.maps().size(); map++) {
-        saved.add(races.rule().index(), map, races.maps().get(map), isIn(part, races));
+      if (races != null) {
+        races.save(saved, isIn(part, races));
       }
     }
     return saved;
@@ -389,6 +506,7 @@ public final class Races implements Lookahead, VerdictSink {
     if (rule >= byRule.length) {
       throw new IllegalArgumentException("a snapshot has races of a rule that the program lacks");
     }
+    keeping.set(rule);
     return ofRule(rule);
   }
 
@@ -406,9 +524,20 @@ public final class Races implements Lookahead, VerdictSink {
     return room.usedBytes();
   }
 
+  /** Lets kept bindings follow idle rows to disk. No address of a row may be held. */
+  public void relieve(MemoryBudget budget) {
+    boolean isShort = budget.isNearlyFull();
+    for (int rule = keeping.nextSetBit(0); rule >= 0; rule = keeping.nextSetBit(rule + 1)) {
+      SpillingMap raced = ofRule(rule).raced;
+      raced.relieve(isShort, budget.minFrozenBatch());
+      keeping.set(rule, raced.size() > 0);
+    }
+  }
+
   /** Frees what is held for one rule. */
   public void forget(int rule) {
     followProgram();
+    adjourned.remove(rule);
     ofRule(rule).clear();
   }
 

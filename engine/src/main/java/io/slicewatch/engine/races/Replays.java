@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.jspecify.annotations.Nullable;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -39,6 +40,9 @@ final class Replays {
   private record SharedSlice(
       List<SliceEvent> events, BitSet heedingStates, Span extent, Map<ByteBuffer, Result> known) {}
 
+  /** A replay that has run out of work. */
+  private record Unfinished(ByteBuffer start, SliceReplay replay) {}
+
   private final Engine engine;
   private final RuleRaces races;
   private final Slices slices;
@@ -49,7 +53,13 @@ final class Replays {
 
   private long undecidedNs = Long.MAX_VALUE;
 
-  /** Plays them all. Nothing changes for later stretches until {@link #keep}. */
+  /** How many of the picked bindings have been played. */
+  private int played;
+
+  private @Nullable Unfinished unfinished;
+  private long mostWork;
+
+  /** Nothing changes for later stretches until {@link #keep}. */
   Replays(Engine engine, RuleRaces races, Slices slices, Stretch stretch) {
     this.engine = engine;
     this.races = races;
@@ -58,7 +68,18 @@ final class Replays {
     races.failures.clear();
     races.settlements.clear();
     races.replayed.clear();
-    races.picked.forEach((binding, _, _) -> replay(binding));
+  }
+
+  /** Plays on until {@link ScenarioSteps#work} reaches a limit, and tells whether all are done. */
+  boolean play(long untilWork) {
+    mostWork = untilWork;
+    while (played < races.picked.size()) {
+      if (races.steps().work++ >= mostWork || !replay(races.picked.at(played))) {
+        return false;
+      }
+      played++;
+    }
+    return true;
   }
 
   /** The time of the first failure that cannot be judged without seeing further, if any. */
@@ -78,24 +99,26 @@ final class Replays {
     races.replayed.clear();
   }
 
-  private void replay(Binding binding) {
+  /** Tells whether it has finished. If not, another call goes on where this one has stopped. */
+  private boolean replay(Binding binding) {
     RacedBinding start = races.start(engine, binding);
     List<Binding> parts = partsThatMatter(binding);
     if (parts.contains(binding)) {
       Result result = play(start, events(binding));
-      note(binding, result, result.kept);
-      return;
+      if (result != null) {
+        note(binding, result, result.kept);
+      }
+      return result != null;
     }
     if (shared.size() == MOST_SHARED_SLICES && !shared.containsKey(parts)) {
       shared.clear();
     }
     SharedSlice slice = shared.computeIfAbsent(parts, _ -> share(events(binding)));
-    if (!ignores(start.trace().own(), slice) || races.raced.has(binding)) {
-      replayShared(binding, start, slice);
-    }
+    return (ignores(start.trace().own(), slice) && !races.raced.has(binding))
+        || replayShared(binding, start, slice);
   }
 
-  private void replayShared(Binding binding, RacedBinding start, SharedSlice slice) {
+  private boolean replayShared(Binding binding, RacedBinding start, SharedSlice slice) {
     FarDeadlines far = new FarDeadlines(races.rule(), start, slice.extent);
     RacedBinding alike = far.hide(start);
     if (slice.known.size() == MOST_SHARED_RESULTS) {
@@ -104,12 +127,14 @@ final class Replays {
     Result result =
         slice.known.computeIfAbsent(
             ByteBuffer.wrap(alike.toBytes()), _ -> play(alike, slice.events));
-    RacedBinding kept = far.restore(result.kept);
-    if (kept == null) {
+    RacedBinding kept = result == null ? null : far.restore(result.kept);
+    if (result != null && kept == null) {
       result = play(start, slice.events);
-      kept = result.kept;
     }
-    note(binding, result, kept);
+    if (result != null) {
+      note(binding, result, kept == null ? result.kept : kept);
+    }
+    return result != null;
   }
 
   /** The parts of a binding that have events in the block, or a badly timed stored time. */
@@ -158,8 +183,17 @@ final class Replays {
         && FarDeadlines.isAfter(own.deadline(), slice.extent);
   }
 
-  private Result play(RacedBinding start, List<SliceEvent> events) {
-    SliceReplay replay = new SliceReplay(races.steps(), start, events, stretch, races.mayMeetGaps);
+  /** Returns null if it runs out of work. */
+  private @Nullable Result play(RacedBinding start, List<SliceEvent> events) {
+    SliceReplay replay =
+        unfinished != null && unfinished.start.equals(ByteBuffer.wrap(start.toBytes()))
+            ? unfinished.replay
+            : new SliceReplay(races.steps(), start, events, stretch, races.mayMeetGaps);
+    if (!replay.play(mostWork)) {
+      unfinished = new Unfinished(ByteBuffer.wrap(start.toBytes()), replay);
+      return null;
+    }
+    unfinished = null;
     return new Result(
         replay.kept(),
         replay.suspects,

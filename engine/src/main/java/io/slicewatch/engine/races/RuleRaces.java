@@ -1,5 +1,8 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
@@ -28,7 +31,7 @@ final class RuleRaces {
   record RoutePair(Route one, Route other) {}
 
   /** Holds a {@link RacedBinding} for each binding that needs one. */
-  final BindingMap raced;
+  final SpillingMap raced;
 
   /** Holds what {@link Margins} remembers of failures. */
   final BindingMap crossings;
@@ -62,13 +65,13 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
+  RuleRaces(Engine engine, RuleVersion rule, Room room, Slabs slabs, Pages pages, Glimpse scratch) {
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
     this.deadlineFloor = new DeadlineFloor(steps);
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
-    this.raced = new BindingMap(room, engine.program(), parts);
+    this.raced = new SpillingMap(room, engine.program(), parts, slabs, pages);
     this.badTimes = new BindingMap(room, engine.program(), new int[0]);
     this.storedTimes = new StoredTimes(rule, badTimes);
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
@@ -228,20 +231,29 @@ final class RuleRaces {
     return false;
   }
 
-  /** All that a snapshot carries. The order is part of the stored format. */
-  List<BindingMap> maps() {
-    return List.of(raced, crossings, heldBack, badTimes);
+  /** What a snapshot carries after {@link #raced}. The order is part of the stored format. */
+  private List<BindingMap> maps() {
+    return List.of(crossings, heldBack, badTimes);
+  }
+
+  void save(SavedEntries saved, Predicate<Binding> isWanted) {
+    saved.add(rule().index(), 0, raced, isWanted);
+    for (int map = 0; map < maps().size(); map++) {
+      saved.add(rule().index(), map + 1, maps().get(map), isWanted);
+    }
   }
 
   /**
    * Takes in a piece of one map. Each shard of a key that was cut has held back its own readers.
    */
   void readEntries(ByteReader in, Predicate<Binding> isWanted) {
-    BindingMap map = maps().get(in.readCount());
-    if (map.equals(heldBack)) {
-      SavedEntries.read(in, map, isWanted, RuleRaces::union);
+    int map = in.readCount() - 1;
+    if (map < 0) {
+      raced.read(in, isWanted);
+    } else if (maps().get(map).equals(heldBack)) {
+      SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
     } else {
-      SavedEntries.read(in, map, isWanted);
+      SavedEntries.read(in, maps().get(map), isWanted);
     }
   }
 
@@ -256,21 +268,29 @@ final class RuleRaces {
 
   /** Takes in the maps as format 1 had them. */
   void readFirstFormat(ByteReader in, Predicate<Binding> isWanted) {
-    for (BindingMap map : maps()) {
-      for (int mask; (mask = in.readCount()) != Binding.EMPTY.mask(); ) {
-        Binding binding = new Binding(mask, in.readBytes());
-        byte[] value = in.readBytes();
-        long dueNs = in.readLong();
-        if (map.equals(raced)) {
+    readFirstFormat(
+        in,
+        isWanted,
+        (binding, value, dueNs) -> {
           RacedBinding kept = FirstFormat.racedBinding(value, rule());
-          value = kept.toBytes();
-          dueNs = Math.min(dueNs, kept.dueNs());
-        } else if (map.equals(crossings)) {
-          value = FirstFormat.crossing(value);
-        }
-        if (isWanted.test(binding)) {
-          map.put(binding, value, dueNs);
-        }
+          raced.put(binding, kept.toBytes(), Math.min(dueNs, kept.dueNs()));
+        });
+    readFirstFormat(
+        in,
+        isWanted,
+        (binding, value, dueNs) -> crossings.put(binding, FirstFormat.crossing(value), dueNs));
+    readFirstFormat(in, isWanted, heldBack::put);
+    readFirstFormat(in, isWanted, badTimes::put);
+  }
+
+  private static void readFirstFormat(
+      ByteReader in, Predicate<Binding> isWanted, BindingMap.Visitor taker) {
+    for (int mask; (mask = in.readCount()) != Binding.EMPTY.mask(); ) {
+      Binding binding = new Binding(mask, in.readBytes());
+      byte[] value = in.readBytes();
+      long dueNs = in.readLong();
+      if (isWanted.test(binding)) {
+        taker.visit(binding, value, dueNs);
       }
     }
   }
@@ -281,6 +301,7 @@ final class RuleRaces {
   }
 
   void clear() {
+    raced.clear();
     maps().forEach(BindingMap::clear);
     forgetStretch();
     failures.clear();

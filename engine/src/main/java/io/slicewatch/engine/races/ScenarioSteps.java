@@ -34,6 +34,10 @@ final class ScenarioSteps {
   final boolean hasRoughSums;
   final InstanceState fresh;
 
+
+  /** How many steps have been taken. Work is counted and not timed, so a simulation repeats. */
+  long work;
+
   private final Variables declared;
   private final Glimpse glimpse;
   private final BitSet storingInPlace;
@@ -186,6 +190,7 @@ final class ScenarioSteps {
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {
+    work++;
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
       InstanceState before = scenario.instances()[level];
@@ -225,6 +230,7 @@ final class ScenarioSteps {
   /** Returns what the timer at a level may make of a scenario. A failure is noted in a span. */
   List<Scenario> timer(Scenario scenario, int level, Moment moment, Span span) {
     InstanceState before = scenario.instances()[level];
+    work++;
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
     return take(before, lines, true, moment, 0).stream()
@@ -364,6 +370,18 @@ final class ScenarioSteps {
     long deadlineNs =
         timer.isComputed() ? frame.deadlineNs() : timer.fixedDeadlineNs(moment.timeNs());
     return new InstanceState(target, variables, moment.movedTo(deadlineNs));
+  }
+
+  /**
+   * An instance that is known to have entered its state by a time. Without that, an open timer that
+   * starts itself would seem able to fire later with each round.
+   */
+  InstanceState enteredBy(InstanceState instance, long timeNs) {
+    if (!instance.hasOpenTimer()) {
+      return instance;
+    }
+    InstanceState latest = enteredBy(instance.state(), instance.variables(), timeNs);
+    return latest.due().lastNs() < instance.due().lastNs() ? latest : instance;
   }
 
   /** An instance that entered a state at some unknown moment up to a time. */

@@ -71,6 +71,9 @@ final class SliceReplay {
   private @Nullable Doubt doubt;
   private int next;
 
+  /** The scenarios on the way of the last move, or null after the last of all. */
+  private @Nullable List<Scenario> during = List.of();
+
   /** The time in the trace of the latest step taken. */
   private long lastStepNs = Long.MIN_VALUE;
 
@@ -84,7 +87,7 @@ final class SliceReplay {
   private boolean differedBeforeMove;
   private @Nullable Doubt doubtBeforeMove;
 
-  /** Plays a binding from what was kept, given its events after the cut. */
+  /** Gets ready to {@link #play} a binding from what was kept, given its events after the cut. */
   SliceReplay(
       ScenarioSteps steps,
       RacedBinding start,
@@ -111,7 +114,6 @@ final class SliceReplay {
       hasRaced = true;
       doubt.unjudged().forEach(_ -> unjudged.add(Step.EARLIER));
     }
-    play();
   }
 
   /**
@@ -143,8 +145,15 @@ final class SliceReplay {
     return steps.isObserver(event) && !event.isSpread();
   }
 
-  private void play() {
-    for (List<Scenario> during = List.of(); during != null; during = move()) {
+  /**
+   * Makes moves until {@link ScenarioSteps#work} has reached a limit, and tells whether it has come
+   * to the end. Only then may its results be read.
+   */
+  boolean play(long mostWork) {
+    for (; during != null; during = move()) {
+      if (steps.work >= mostWork) {
+        return false;
+      }
       observers.passed(next, reachedNs, during, trace, doubtOrTrace());
       if (lastStepNs <= stretch.untilNs && reachedNs <= observers.laterFloorNs()) {
         kept = new RacedBinding(trace, doubt, List.of());
@@ -159,6 +168,7 @@ final class SliceReplay {
         event -> suspect(new Step(event.timeNs(), event)),
         event -> noteMeeting(new Step(event.timeNs(), event)),
         this::undecided);
+    return true;
   }
 
   private Doubt doubtOrTrace() {
@@ -246,9 +256,9 @@ final class SliceReplay {
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
-      List<Scenario> during = first.isLost() ? steps.event(trace, first, span) : List.of();
+      List<Scenario> ifTaken = first.isLost() ? steps.event(trace, first, span) : List.of();
       takeInTrace(first);
-      return during;
+      return ifTaken;
     }
     hasRaced = true;
     List<Boolean> metOthers = group.stream().map(this::meetsOthers).toList();

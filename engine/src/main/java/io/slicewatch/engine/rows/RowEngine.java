@@ -73,7 +73,7 @@ public final class RowEngine implements Engine {
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
     this.verdicts = new VerdictQueue(sink);
-    this.races = new Races(this, new Caveats(this, verdicts));
+    this.races = new Races(this, store.slabs, store.pages, new Caveats(this, verdicts));
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
     Stepper stepper =
@@ -146,6 +146,7 @@ public final class RowEngine implements Engine {
   @Override
   public void startTurn(int steps, IntPredicate rules) {
     interruptions.startTurn(steps, rules);
+    races.startTurn(steps, rules);
   }
 
   @Override
@@ -416,7 +417,7 @@ public final class RowEngine implements Engine {
   @Override
   public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
     store.pages.useStore(coldStore);
-    spiller.join(budget);
+    spiller.join(budget, races);
   }
 
   @Override
@@ -512,9 +513,9 @@ public final class RowEngine implements Engine {
     if (open) {
       open = false;
       spiller.leave();
+      races.close();
       store.close();
       watchers.hooks.close();
-      races.close();
       verdicts.close();
     }
   }

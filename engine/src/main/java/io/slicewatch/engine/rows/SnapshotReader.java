@@ -73,6 +73,7 @@ final class SnapshotReader implements Restore {
       engine.gaps().restoreEntries(in.readBytes());
     } else if (kind == Chunks.RACES) {
       engine.races().restoreEntries(in.readBytes());
+      spiller.relieveAfterRaces();
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.MemoryBudget;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class Spiller {
 
   private final BitSet longIdle = new BitSet();
   private @Nullable MemoryBudget budget;
+  private Runnable packRaces = () -> {};
   private long reportedStateBytes;
   private long reportedResidentBytes;
   private long reportedHeapBytes;
@@ -45,8 +47,9 @@ final class Spiller {
     this.store = store;
   }
 
-  void join(MemoryBudget shared) {
+  void join(MemoryBudget shared, Races keeper) {
     budget = shared;
+    packRaces = () -> keeper.relieve(shared);
   }
 
   /** Costs one comparison unless the number of pages in memory has changed. */
@@ -61,8 +64,15 @@ final class Spiller {
     spill(PAGES_IN_STEP, true);
   }
 
+  /** Does the same after a piece of what races keep. */
+  void relieveAfterRaces() {
+    packRaces.run();
+    spill(PAGES_IN_PAUSE, true);
+  }
+
   /** Also follows time, and a budget that other engines have tightened. */
   void relieveInPause(long nowNs) {
+    packRaces.run();
     if (budget != null && nowNs >= periodEndNs && budget.isNearlyFull()) {
       periodEndNs = nowNs + PERIOD_NS;
       longIdle.clear();

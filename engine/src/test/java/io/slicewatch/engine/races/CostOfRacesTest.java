@@ -1,5 +1,9 @@
 package io.slicewatch.engine.races;
 
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.SplittableRandom;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.MemoryBudget;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,25 +21,92 @@ import org.junit.jupiter.api.Test;
 
 /** Races that break no rule must not take memory or time without bound. */
 final class CostOfRacesTest {
+  private static final int HAND_OFFS = 100_000;
+  private static final long HOUR_MS = 3_600_000;
+  private static final String FREEZES =
+      """
+      event open(k: key, j: key) event freeze(k: key) event thaw(k: key)
+      rule r per k, j {
+        state start  { on open -> live }
+        state live   { on freeze -> frozen }
+        state frozen { on thaw -> live  after 1h fail "frozen" -> done }
+      }
+      """;
+
   private final List<Stamped> events = new ArrayList<>();
 
   @Test
-  @KnownBug("H3")
-  void handOffsThatLeaveNoInstanceAreNotAllKeptInMemory() {
-    int handOffs = 20_000;
-    for (int i = 0; i < handOffs; i++) {
-      emit(i, "shop", "ask", "k" + i, "");
-      emit(i + 1, "store", "answer", "k" + i, "");
+  void handOffsThatLeaveNoInstanceGoToDiskAndAreStillKnown() {
+    for (int i = 0; i < HAND_OFFS; i++) {
+      emit(i, "shop", "ask", "k" + i % 1000, "j" + i);
+      emit(i + 1, "store", "answer", "", "j" + i);
     }
+    emit(HAND_OFFS + 1000, "shop", "ask", "k7", "j7");
+    emit(HAND_OFFS + 2000, "shop", "ask", "k7", "new");
+    emit(HAND_OFFS + 3000, "shop", "ask", "k8", "j1008");
+    emit(HAND_OFFS + 4000, "bank", "close", "k8", "");
+    MemoryBudget budget = new MemoryBudget(1 << 20);
+    LongAccumulator mostBytes = new LongAccumulator(Math::max, 0);
 
     RacingShards run =
-        run(
-            """
-            event ask(k: key) event answer(k: key)
-            rule answered per k { expect ask followed by answer within 1h }
-            """);
+        shards(
+                """
+                event ask(k: key, j: key) event answer(j: key) event close(k: key)
+                rule answered per k, j {
+                  state start { on ask -> open }
+                  state open  { on answer -> done
+                                on close fail "closed" -> done
+                                after 1h fail "unanswered" -> done }
+                }
+                """,
+                2 * HOUR_MS)
+            .within(budget)
+            .inTurns(1 << 16, _ -> mostBytes.accumulate(budget.residentBytes()))
+            .shaken(new SplittableRandom(1), Long.MAX_VALUE);
 
-    assertThat(run.keptBindings).isLessThan(handOffs / 2);
+    assertThat(mostBytes.get()).isLessThan(HAND_OFFS * 50L);
+    assertThat(run.keptBindings).isZero();
+    assertThat(run.verdicts)
+        .extracting(each -> each.binding().get("j") + " " + each.message() + " " + each.suspect())
+        .containsExactlyInAnyOrder("j7 unanswered true", "new unanswered false", "j1008 closed false");
+  }
+
+  @Test
+  void aRuleWithManyRacesHoldsUpNoOther() {
+    raceOverBusyChildren(100);
+    emit(1500, "desk", "alarm", "other", "");
+    List<Long> cutsNs = new ArrayList<>();
+
+    RacingShards run =
+        shards(FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }", 60_000);
+    run.inTurns(1000, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
+        .whole();
+
+    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(1500)).hasSizeGreaterThan(10);
+    assertThat(cutsNs.getLast()).isGreaterThan(at(50_000));
+  }
+
+  /** After a race too large to try, the timer may fire at any moment, and so any number of times. */
+  @Test
+  void aTimerThatStartsItselfDoesNotUseUpTheSearch() {
+    for (int i = 0; i < 70; i++) {
+      emit(0, "source" + i, i % 2 == 0 ? "begin" : "end", "k", "");
+    }
+    emit(100, "shop", "probe", "k", "");
+
+    RacingShards run =
+        shards(
+                """
+                event begin(k: key) event end(k: key) event probe(k: key)
+                rule r per k {
+                  state start   { on begin -> ticking  on probe fail "probed" }
+                  state ticking { on end -> done  on probe fail "probed"  after 1s -> ticking }
+                }
+                """,
+                5000)
+            .whole();
+
+    assertThat(run.verdicts).singleElement().matches(Verdict::isViolation);
   }
 
   @Test
@@ -47,6 +118,13 @@ final class CostOfRacesTest {
   }
 
   private long cpuNsWithBusyChildren(int children) {
+    raceOverBusyChildren(children);
+    long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    shards(FREEZES, 60_000).whole();
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs;
+  }
+
+  private void raceOverBusyChildren(int children) {
     events.clear();
     for (int i = 0; i < 2000; i++) {
       emit(i / 2, "shop", "open", "parent", "j" + i % children);
@@ -55,17 +133,6 @@ final class CostOfRacesTest {
       emit(5L * i, "bank", "freeze", "parent", "");
       emit(5L * i + 1, "desk", "thaw", "parent", "");
     }
-    long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    run(
-        """
-        event open(k: key, j: key) event freeze(k: key) event thaw(k: key)
-        rule r per k, j {
-          state start  { on open -> live }
-          state live   { on freeze -> frozen }
-          state frozen { on thaw -> live  after 1h fail "frozen" -> done }
-        }
-        """);
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs;
   }
 
   private void emit(long ms, String source, String type, String k, String j) {
@@ -74,7 +141,7 @@ final class CostOfRacesTest {
             TraceEvent.of(type, source, at(ms), Map.of("k", k, "j", j)), MS, MS, Tags.NONE));
   }
 
-  private RacingShards run(String rules) {
-    return new RacingShards(Program.of(RuleSet.compile(rules)), events, at(60_000), 1000).whole();
+  private RacingShards shards(String rules, long endMs) {
+    return new RacingShards(Program.of(RuleSet.compile(rules)), events, at(endMs), 1000);
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.MemoryBudget;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -229,6 +230,21 @@ final class EveryTruthPropertyTest {
       assertThat(whole.contains(verdict)).as(describe(trace, slice, whole, verdict)).isTrue();
     }
     assertThat(shaken).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @MethodSource("traces")
+  void norOnTurnsOrMemory(RacedTrace trace) {
+    RacingShards cramped =
+        trace
+            .shards(trace.given.random.nextInt(1, 20))
+            .within(new MemoryBudget(0))
+            .inTurns(trace.given.random.nextInt(1, 4), _ -> {})
+            .shaken(trace.given.random, 3 * trace.given.tickNs);
+
+    assertThat(trace.verdicts(cramped))
+        .as(trace.given.text)
+        .containsExactlyInAnyOrderElementsOf(trace.verdicts(trace.shards(1000).whole()));
   }
 
   @ParameterizedTest

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.races;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -43,6 +47,9 @@ final class RacingShards {
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
   private boolean isInterrupted;
+  private int stepsPerTurn = 1;
+  private @Nullable MemoryBudget budget;
+  private Consumer<Engine> afterTurn = _ -> {};
 
   /** Logs events, in each source's order, as entries of up to {@code entryEvents}. */
   RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents) {
@@ -69,6 +76,20 @@ final class RacingShards {
   RacingShards withGaps(Map<Stamped, Long> refusedNs, List<GapNotice> notices) {
     this.refusedNs = refusedNs;
     this.notices = notices;
+    return this;
+  }
+
+  /** Has the engines share some memory, and send the rest to disk. */
+  RacingShards within(MemoryBudget memory) {
+    budget = memory;
+    return this;
+  }
+
+  /** Interrupts a rule after so many steps, and shows the engine to a watcher after each turn. */
+  RacingShards inTurns(int steps, Consumer<Engine> watcher) {
+    isInterrupted = true;
+    stepsPerTurn = steps;
+    afterTurn = watcher;
     return this;
   }
 
@@ -178,6 +199,9 @@ final class RacingShards {
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
       engine.gaps().onLateNews(lateNews::add);
+      if (budget != null) {
+        engine.limitMemory(budget, HeapColdStore::new);
+      }
       this.inbox = new Inbox(program, table, null);
       inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);
@@ -197,14 +221,15 @@ final class RacingShards {
           inbox.add(0, next, batch);
         }
         long frontierNs = log.get(next++).frontierNs;
-        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs(); ) {
+        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs() || engine.races().isBusy(); ) {
           cutsNs = cutsNs();
-          engine.startTurn(1, _ -> isInterrupted);
+          engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           inbox.advance(
               TraceSink.of(engine), rule -> stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
           engine.startTurn(Integer.MAX_VALUE, _ -> false);
           engine.interrupted().stream().forEach(engine::resume);
           inbox.release(engine::cutNs, Long.MAX_VALUE);
+          afterTurn.accept(engine);
         }
       }
     }
