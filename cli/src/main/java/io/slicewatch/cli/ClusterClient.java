@@ -28,7 +28,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
@@ -79,6 +84,9 @@ final class ClusterClient {
       this(credentials.token(), credentials.sslContext().getSocketFactory());
     }
   }
+
+  private static final Duration MOMENT = Duration.ofMillis(100);
+  private static final ExecutorService CALLERS = Executors.newVirtualThreadPerTaskExecutor();
 
   private final CopyOnWriteArrayList<String> endpoints;
   private final @Nullable Login login;
@@ -211,6 +219,39 @@ final class ClusterClient {
     return exchange(body == null ? "GET" : "POST", path, body, timeoutMs).body();
   }
 
+  /**
+   * Does the same with a request that is safe to repeat. If its node takes longer than a moment,
+   * the next is asked too, and whichever answers first is kept to.
+   */
+  byte[] bytesSoon(String path, byte @Nullable [] body, int timeoutMs) {
+    if (endpoints.size() == 1) {
+      return bytes(path, body, timeoutMs);
+    }
+    List<Callable<Map.Entry<ClusterClient, byte[]>>> tries = new ArrayList<>();
+    for (int nodesOn = 0; nodesOn < 2; nodesOn++) {
+      ClusterClient caller = forAnotherCaller(nodesOn);
+      caller.everAnswered = everAnswered;
+      Duration headStart = MOMENT.multipliedBy(nodesOn);
+      tries.add(() -> {
+        Thread.sleep(headStart);
+        return Map.entry(caller, caller.bytes(path, body, timeoutMs));
+      });
+    }
+    try {
+      Map.Entry<ClusterClient, byte[]> first = CALLERS.invokeAny(tries);
+      current = first.getKey().current;
+      everAnswered = true;
+      return first.getValue();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw CommandFailure.unfinished("the call was interrupted");
+    }
+  }
+
   /** The cluster's ID, which any credentials may ask for. */
   String clusterId() {
     String id =
@@ -237,6 +278,9 @@ final class ClusterClient {
     for (int round = 0; ; round++) {
       int stretch = 1 << Math.min(round, 3);
       for (int tries = endpoints.size(); tries > 0; tries--) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw CommandFailure.unfinished("the call was interrupted");
+        }
         String endpoint = endpoints.get(current % endpoints.size());
         try {
           if (timeoutMs == SLOW_CALL_MS && endpoints.size() > 1) {

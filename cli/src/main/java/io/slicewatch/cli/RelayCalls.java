@@ -12,6 +12,12 @@ final class RelayCalls implements Nodes {
   /** A node that takes longer is paused or has lost its lane, so another is tried. */
   private static final int BATCH_TIMEOUT_MS = 1500;
 
+  /**
+   * A call of up to this size waits for no one node. Lanes wait only half a second for a promise,
+   * and then pass the events of sources that they have not heard of yet.
+   */
+  private static final int SMALL_BYTES = 64 << 10;
+
   private static final int TIME_TIMEOUT_MS = 500;
 
   /** A node whose error is over this and still growing has lost touch with the others. */
@@ -67,7 +73,10 @@ final class RelayCalls implements Nodes {
   private <T> T call(String path, byte @Nullable [] body, int timeoutMs, Class<T> type)
       throws IOException {
     try {
-      return Answer.JSON.readValue(client.bytes(path, body, timeoutMs), type);
+      boolean isSmall = body == null || body.length <= SMALL_BYTES;
+      return Answer.JSON.readValue(
+          isSmall ? client.bytesSoon(path, body, timeoutMs) : client.bytes(path, body, timeoutMs),
+          type);
     } catch (JacksonException e) {
       throw new IOException("what answers at --cluster is not a Slicewatch node", e);
     } catch (CommandFailure failure) {

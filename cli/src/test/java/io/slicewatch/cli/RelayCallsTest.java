@@ -11,12 +11,14 @@ import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A relay whose first node is cut off from the others, and still answers. */
 class RelayCallsTest {
@@ -60,6 +62,19 @@ class RelayCallsTest {
     nodes.forLog(0).relay(BATCH);
 
     assertThat(refused).hasValue(before);
+  }
+
+  @Test
+  @Timeout(60)
+  void aSmallCallDoesNotWaitOutAPausedNode() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      ClusterClient caller =
+          new ClusterClient(
+              List.of("127.0.0.1:" + paused.getLocalPort(), endpointOf(healthy)), null);
+
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000)).isNotEmpty();
+      assertThat(caller.node()).isOne();
+    }
   }
 
   private HttpServer node(LongSupplier errorNs, int batchStatus) throws IOException {

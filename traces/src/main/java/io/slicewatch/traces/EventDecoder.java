@@ -148,7 +148,7 @@ final class EventDecoder {
     return new TraceException(1, name, "is missing" + near + fix);
   }
 
-  private long timeNs(int member) {
+  long timeNs(int member) {
     if (!line.hasValue(member)) {
       return Events.ABSENT;
     }

@@ -69,6 +69,15 @@ public final class RecordDecoder {
     }
   }
 
+  /** The last record's own time, or {@link Events#ABSENT} if it has none that can be read. */
+  public long lastTimeNs() {
+    try {
+      return scanned ? decoder.timeNs(decoder.line.find(declared.time)) : Events.ABSENT;
+    } catch (TraceException unreadable) {
+      return Events.ABSENT;
+    }
+  }
+
   /** The last record's {@code event}, as it is spelt. Its type must not be {@link #ANY_TYPE}. */
   public String lastSpelling() {
     return decoder.line.text(decoder.line.find(declared.event));

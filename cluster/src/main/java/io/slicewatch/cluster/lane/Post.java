@@ -97,8 +97,15 @@ public record Post(
    *
    * @param types none for all that the log has
    * @param fromNs 0 for the log's last promise
+   * @param isGuess whether the times are only those that the log gave its records, which need not
+   *     be near their events'
    */
-  public record Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {}
+  public record Loss(
+      Gap.Reason reason, List<String> types, long fromNs, long untilNs, boolean isGuess) {
+    public Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {
+      this(reason, types, fromNs, untilNs, false);
+    }
+  }
 
   /** Who chose a part's incarnation and sequence numbers. */
   public enum Numbering {

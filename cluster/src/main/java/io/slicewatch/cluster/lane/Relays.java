@@ -99,6 +99,11 @@ final class Relays {
 
   /** A loss cannot be earlier than the log has promised, unless it is of records that are old. */
   private void record(Post.Loss loss, Source source, long promisedNs, long nowNs) {
+    boolean isAhead = loss.fromNs() > nowNs + Protocol.MAX_AHEAD_NS;
+    if (isAhead || (loss.isGuess() && loss.untilNs() <= promisedNs)) {
+      // Those times are wrong, or the records are late. Any that is not late lies here.
+      record(new Post.Loss(loss.reason(), loss.types(), 0, nowNs), source, promisedNs, nowNs);
+    }
     long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + Protocol.MAX_AHEAD_NS);
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
     long fromNs =

@@ -90,16 +90,13 @@ final class RelayedEvents {
   private void loseOutspelt(List<RelayBatch.Entry> records, Declarations outspelt) {
     RecordDecoder other = new RecordDecoder(outspelt, new Sources());
     for (RelayBatch.Entry entry : records) {
-      long timeNs = entry.timeNs();
       try {
-        other.decode(entry.value(), timeNs);
-        long ownNs = other.events().timeNs(other.events().size() - 1);
-        timeNs = ownNs == Events.ABSENT ? timeNs : ownNs;
+        other.decode(entry.value(), entry.timeNs());
       } catch (TraceException _) {
-        // Its type is all that matters.
+        // Its type and time are all that matter.
       }
       if (other.lastType() >= 0) {
-        unread.add(List.of(outspelt.schemas().get(other.lastType()).name()), timeNs);
+        unread(other, outspelt, entry);
       }
     }
   }
@@ -117,7 +114,7 @@ final class RelayedEvents {
       }
       complain(number, String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", ""));
       if (!decoder.salvageKeys()) {
-        return unread(decoder.lastType(), entry.timeNs());
+        return unread(decoder, declared, entry);
       }
     }
     int type = events.type(event);
@@ -127,7 +124,7 @@ final class RelayedEvents {
       return timeNs;
     } else if (events.length(event) > Protocol.MAX_EVENT_BYTES) {
       complain(number, "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
-      return unread(type, timeNs);
+      return unread(decoder, declared, entry);
     }
     if (schemaByType[type] < 0) {
       schemaByType[type] = indexOf(declared.schemas().get(type));
@@ -164,8 +161,15 @@ final class RelayedEvents {
     }
   }
 
-  private long unread(int type, long timeNs) {
-    unread.add(type < 0 ? List.of() : List.of(declared.schemas().get(type).name()), timeNs);
+  /** Makes a gap of the record that a decoder had last, and gives its time. */
+  private long unread(RecordDecoder reader, Declarations types, RelayBatch.Entry entry) {
+    int type = reader.lastType();
+    boolean isGuess = reader.lastTimeNs() == Events.ABSENT;
+    long timeNs = isGuess ? entry.timeNs() : reader.lastTimeNs();
+    unread.add(
+        type < 0 ? List.of() : List.of(types.schemas().get(type).name()),
+        timeNs,
+        isGuess && log.layout() != null);
     return timeNs;
   }
 

@@ -23,8 +23,12 @@ final class UnreadRecords {
     this.lateNs = lateNs;
   }
 
-  /** Adds a record of one of these types, or of any if none is given. */
-  void add(List<String> types, long timeNs) {
+  /**
+   * Adds a record of one of these types, or of any if none is given.
+   *
+   * @param isGuess see {@link Post.Loss}
+   */
+  void add(List<String> types, long timeNs, boolean isGuess) {
     long fromNs = timeNs - earlyNs;
     long untilNs = timeNs + lateNs;
     Post.Loss last = lastByTypes.get(types);
@@ -33,11 +37,12 @@ final class UnreadRecords {
       if (touches || ended.size() >= MAX_STRETCHES) {
         fromNs = Math.min(fromNs, last.fromNs());
         untilNs = Math.max(untilNs, last.untilNs());
+        isGuess |= last.isGuess();
       } else {
         ended.add(last);
       }
     }
-    lastByTypes.put(types, new Post.Loss(Gap.Reason.MALFORMED, types, fromNs, untilNs));
+    lastByTypes.put(types, new Post.Loss(Gap.Reason.MALFORMED, types, fromNs, untilNs, isGuess));
   }
 
   /** A new list of the stretches. */

@@ -56,6 +56,17 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aBadRecordIsAGapAtItsOwnTimeIfThatCanBeRead() {
+    String json = "{\"event\":\"New\",\"id\":null,\"time\":\"%s\"}".formatted(Words.time(at(30)));
+    Post post = read(List.of(), List.of(new RelayBatch.Entry(at(10), json.getBytes(UTF_8))));
+
+    assertThat(relayOf(post).losses())
+        .singleElement()
+        .matches(loss -> loss.fromNs() <= at(30) && at(30) <= loss.untilNs() && !loss.isGuess());
+    assertThat(relayOf(read(List.of(), List.of(bad(10)))).losses()).allMatch(Post.Loss::isGuess);
+  }
+
+  @Test
   void spellingsThatAreNotKeptMayBeAnyEventThatIsDeclaredLater() {
     List<RelayBatch.Entry> records =
         IntStream.range(0, 70).mapToObj(i -> record("job " + i, 1)).toList();

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources that post their own times, and logs that are relayed. */
 class OwnTimesTest {
@@ -414,6 +416,31 @@ class OwnTimesTest {
         .filteredOn(GapNotice.Stretch.class::isInstance)
         .isNotEmpty()
         .allMatch(notice -> ((GapNotice.Stretch) notice).gap().fromNs() == promisedNs + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-10_000, 3_000_000})
+  void anUnreadRecordWhoseTimestampCannotBeRightIsAGapSinceTheLastPromise(long offMs) {
+    long promisedNs = rig.nowNs();
+    Post promise = relayed(new Posted(RULES), 0, promisedNs, false);
+    send(promise);
+    long happenedNs = rig.nowNs();
+    long stampNs = happenedNs + offMs * MS;
+    Post.Loss unread = new Post.Loss(Gap.Reason.MALFORMED, List.of("tick"), stampNs, stampNs, true);
+
+    send(
+        new Post(
+            promise.schemas(),
+            promise.parts(),
+            promise.values(),
+            null,
+            new Post.Relay(1, 0, false, List.of(unread), Set.of(), null, null)));
+
+    assertThat(rig.notices)
+        .anyMatch(notice ->
+            notice instanceof GapNotice.Stretch stretch
+                && stretch.gap().fromNs() <= promisedNs + 1
+                && stretch.untilNs() >= happenedNs);
   }
 
   private void promiseAt(long sequence, long promiseNs) {
