@@ -39,6 +39,10 @@ public final class SourceTables {
   private final Map<Long, InputSources> byCopy = new HashMap<>();
   private InputSources current = new InputSources(new Sources());
   private long limitBytes;
+
+  /** It holds from when every copy has moved, so that a table cannot fill up while it settles. */
+  private long urgentBytes = UNSETTLED;
+
   private long renewedNs;
   private long chargedBytes;
 
@@ -84,15 +88,16 @@ public final class SourceTables {
             && budget.isExhausted()
             && limitBytes != UNSETTLED
             && monotonicNs - renewedNs >= FULL_RENEWAL_NS;
-    if (bytes > limitBytes || mayMakeRoom) {
+    if (bytes > Math.min(limitBytes, urgentBytes) || mayMakeRoom) {
       current = new InputSources(new Sources());
-      limitBytes = UNSETTLED;
+      limitBytes = urgentBytes = UNSETTLED;
       renewedNs = monotonicNs;
-    } else if (limitBytes == UNSETTLED
-        && monotonicNs - renewedNs >= SETTLE_NS
-        && byCopy.values().stream().allMatch(current::equals)) {
-      long beforeFull = Math.max((bytes + fullBytes) / 2, bytes + spareBytes / 2);
-      limitBytes = Math.min(spareBytes + 2 * bytes, beforeFull);
+    } else if (limitBytes == UNSETTLED && byCopy.values().stream().allMatch(current::equals)) {
+      urgentBytes =
+          Math.min(urgentBytes, Math.max((bytes + fullBytes) / 2, bytes + spareBytes / 2));
+      if (monotonicNs - renewedNs >= SETTLE_NS) {
+        limitBytes = Math.min(spareBytes + 2 * bytes, urgentBytes);
+      }
     }
     return !current.equals(byCopy.get(copy));
   }

@@ -68,6 +68,21 @@ class SourceTablesTest {
   }
 
   @Test
+  void alsoIfTheyWouldFillItBeforeANewTableHasSettled() {
+    for (int round = 0; round < 2000; round++) {
+      int copy = round % 2;
+      if (tables.shouldMove(copy, round * CHECKPOINT_PERIOD_NS / 10)) {
+        byCopy[copy] = tables.join(copy).sources();
+      }
+      for (int i = 0; i < 200; i++) {
+        byCopy[copy].intern("passing", 200L * round + i);
+      }
+      tables.charge();
+      assertThat(budget.isExhausted()).isFalse();
+    }
+  }
+
+  @Test
   void longNamesCountByTheirSize() {
     for (int i = 0; i < 100; i++) {
       byCopy[0].intern("x".repeat(5000), i);

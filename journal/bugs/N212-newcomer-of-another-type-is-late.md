@@ -1,0 +1,22 @@
+# N212: a node's pause still made new Python sources late, if their parent declared other types
+
+State: fixed
+
+**Found by** a model that tried to break the [fix of N112](N112-newcomer-late-in-its-own-lane.md).
+
+**How it showed.** A scheduler declared `start`, and each job's own emitter `finish` and `overdraft`. When a node paused for 2 s, nine jobs of ten had all their events refused as late, and their true violations were lost.
+
+**Cause.** The agent keeps lanes waiting for a newcomer by holding back the host's other promises. After half a second those sources are overdue, and hold only their own types. But the agent itself waited 1.5 s for the paused node before it tried another.
+
+**Fix.** A relay's small calls go to a second node too after 100 ms, and the first answer counts. All of them were already safe to repeat.
+
+| Weighed | Why not |
+|---|---|
+| The host's other sources declare the newcomer's types | That news would wait for the same node, and the parent's gaps would cover those types for good |
+| Lanes wait longer for an agent's sources | The death of any one host would delay every rule's alerts |
+
+**Test.** `RelayCallsTest.aSmallCallDoesNotWaitOutAPausedNode`, and the tester's script.
+
+**Limit.** An agent that reaches no node for half a second cannot speak for a new source, which is then one that the cluster has never heard of.
+
+**Cost.** While commits take over 100 ms, small batches are sent twice.
