@@ -15,7 +15,7 @@ State: fixed
 | The host's other sources declare the newcomer's types | That news would wait for the same node, and the parent's gaps would cover those types for good |
 | Lanes wait longer for an agent's sources | The death of any one host would delay every rule's alerts |
 
-**Test.** `RelayCallsTest.aSmallCallDoesNotWaitOutAPausedNode`, and the tester's script.
+**Test.** `RelayCallsTest.aSmallCallDoesNotWaitOutAPausedNode`. The tester's script passed three runs of four. In the other, on a machine with a load of nearly 60 on 32 cores, one job of five was still late.
 
 **Limit.** An agent that reaches no node for half a second cannot speak for a new source, which is then one that the cluster has never heard of.
 
