@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -24,6 +25,9 @@ final class MemberCommands {
       description = "Move all work off a node, which may be dead, and remove it from the cluster.")
   static final class Drain implements Runnable {
     private static final long POLL_NS = 500_000_000;
+
+    /** The node that is asked may not have heard of the drain yet. */
+    private static final int POLLS_OF_A_CANCEL = 10;
 
     @Mixin ClusterOption cluster;
 
@@ -55,13 +59,18 @@ final class MemberCommands {
               .collect(Collectors.toCollection(ArrayList::new));
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();
+      int pollsWithoutDrain = 0;
       while (true) {
         JsonNode status = witness.status();
         if (!isCurrent(status, before)) {
           Collections.rotate(others, -1);
           witness = new ClusterClient(others, cluster.credentials());
-        } else if (!isMember(status)) {
+        } else if (memberIn(status).isEmpty()) {
           break;
+        } else if (memberIn(status).orElseThrow().path("draining").asBoolean(true)) {
+          pollsWithoutDrain = 0;
+        } else if (++pollsWithoutDrain == POLLS_OF_A_CANCEL) {
+          throw CommandFailure.unfinished("the drain of node " + node + " was cancelled");
         }
         status
             .path("waits")
@@ -83,11 +92,12 @@ final class MemberCommands {
           && status.hasNonNull("time");
     }
 
-    private boolean isMember(JsonNode status) {
+    private Optional<JsonNode> memberIn(JsonNode status) {
       return status
           .path("nodes")
           .valueStream()
-          .anyMatch(member -> member.path("id").asInt() == node);
+          .filter(member -> member.path("id").asInt() == node)
+          .findAny();
     }
   }
 

@@ -199,6 +199,23 @@ class UpAndNodeTest {
         .containsIgnoringCase("Retry-After: 0");
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDrainThatIsCancelledEndsItsCommand() throws IOException, InterruptedException {
+    int port = LocalCluster.freePorts(3);
+    Process up = start("up", "--data", folder.toString(), "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    String cluster = "127.0.0.1:" + port;
+    ClusterClient client = new ClusterClient(List.of(cluster), null);
+
+    Process drain = start("node", "drain", "2", "--cluster", cluster);
+    eventually(client::status, status -> status.at("/nodes/2/draining").asBoolean(true));
+    client.call("POST", "/v1/nodes/drain", Map.of("node", 2, "cancel", true));
+
+    int exit = drain.waitFor();
+    assertThat(exit).isEqualTo(client.status().path("nodes").size() == 3 ? 3 : 0);
+  }
+
   private static String answerTo(int port, String request) {
     try (Socket client = connectAtOnce(port)) {
       client.getOutputStream().write(request.getBytes(UTF_8));

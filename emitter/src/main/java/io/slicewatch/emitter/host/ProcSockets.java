@@ -22,6 +22,7 @@ public final class ProcSockets {
   private static final Path IPV6 = Path.of("/proc/net/tcp6");
   private static final String MAPPED_PREFIX =
       hex(new byte[] {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1});
+  private static final String LISTENS = ":0000 0A ";
   private static final int USER_COLUMN = 7;
   private static final int INODE_COLUMN = 9;
 
@@ -39,18 +40,19 @@ public final class ProcSockets {
     String prefix = local.getAddress() instanceof Inet4Address ? MAPPED_PREFIX : "";
     String ends = ": " + text(local) + " " + text(remote) + " ";
     String longEnds = ": " + prefix + text(local) + " " + prefix + text(remote) + " ";
-    return search(line -> line.contains(ends) || line.contains(longEnds), 8192);
+    return search(line -> line.contains(ends) || line.contains(longEnds), line -> true, 8192);
   }
 
   /** Who listens at an address, or else holds a connection that was accepted there. */
   static OptionalInt ownerOfPort(InetSocketAddress address) {
     String exact = text(address) + " ";
     String port = exact.substring(exact.indexOf(':'));
-    return search(
+    Predicate<String> isThere =
         line ->
             Stream.of(exact, MAPPED_PREFIX + exact, "0".repeat(8) + port, "0".repeat(32) + port)
-                .anyMatch(local -> line.startsWith(local, line.indexOf(": ") + 2)),
-        READ_BYTES);
+                .anyMatch(local -> line.startsWith(local, line.indexOf(": ") + 2));
+    OptionalInt listener = search(isThere, line -> line.contains(LISTENS), READ_BYTES);
+    return listener.isPresent() ? listener : search(isThere, line -> true, READ_BYTES);
   }
 
   /** The user as whom this process opens sockets. */
@@ -65,18 +67,20 @@ public final class ProcSockets {
     }
   }
 
-  private static OptionalInt search(Predicate<String> wanted, int readBytes) {
-    OptionalInt owner = search(IPV6, wanted, readBytes);
-    return owner.isPresent() ? owner : search(IPV4, wanted, readBytes);
+  private static OptionalInt search(Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
+    OptionalInt owner = search(IPV6, wanted, goesOn, readBytes);
+    return owner.isPresent() ? owner : search(IPV4, wanted, goesOn, readBytes);
   }
 
-  private static OptionalInt search(Path list, Predicate<String> wanted, int readBytes) {
+  private static OptionalInt search(Path list, Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
     try (BufferedReader lines =
         new BufferedReader(
             Channels.newReader(Files.newByteChannel(list), US_ASCII.newDecoder(), readBytes),
             readBytes)) {
       return lines
           .lines()
+          .skip(1)
+          .takeWhile(goesOn)
           .filter(wanted)
           .map(line -> line.strip().split(" +", -1))
           .filter(columns -> !columns[INODE_COLUMN].equals("0"))

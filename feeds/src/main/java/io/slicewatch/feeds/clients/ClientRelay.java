@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.clients;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
@@ -49,6 +51,9 @@ final class ClientRelay {
   private long unknownFromNs;
 
   private boolean watched;
+
+  /** When the emitter was first seen to have ended. Later newcomers are none of its children. */
+  private @Nullable Long endedNs;
 
   /** Falls when the nodes call a batch too large. At 0 the next line is too much by itself. */
   private int mostLines = Integer.MAX_VALUE;
@@ -156,7 +161,8 @@ final class ClientRelay {
       draft.endedAt(beforeNs);
     }
     BatchDraft.Settled after = draft.settled();
-    boolean closes = isEnd && hasEnded && watched && awaitNewcomersUntil(beforeNs);
+    endedNs = endedNs == null && hasEnded ? Long.valueOf(beforeNs) : endedNs;
+    boolean closes = isEnd && hasEnded && watched && awaitNewcomersUntil(requireNonNull(endedNs));
     long promiseNs = Math.min(after.promiseNs(), mostPromiseNs(beforeNs));
     try {
       boolean wasTaken = send(draft.toBatch(log(), position, next, promiseNs, closes));

@@ -102,6 +102,24 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
+  void butNewcomersFromAfterTheEndDoNotKeepItOpen() throws Exception {
+    emit();
+    int[] batches = {0};
+    killsAgent =
+        _ -> {
+          // Each batch finds a newcomer that came during the one before, and the older one taken.
+          newcomers.remove(Path.of("child" + batches[0]++));
+          newcomers.found(List.of(), System.nanoTime());
+          newcomers.found(List.of(Path.of("child" + batches[0])), System.nanoTime());
+          return batches[0] > 10;
+        };
+
+    run();
+
+    assertThat(taken.getLast().header().closes()).isTrue();
+  }
+
+  @Test
   void aBacklogIsReadInSharesOfWholeLines() throws Exception {
     shareBytes = 10;
     for (int i = 0; i < 5; i++) {
