@@ -67,12 +67,14 @@ public final class ProcSockets {
     }
   }
 
-  private static OptionalInt search(Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
+  private static OptionalInt search(
+      Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
     OptionalInt owner = search(IPV6, wanted, goesOn, readBytes);
     return owner.isPresent() ? owner : search(IPV4, wanted, goesOn, readBytes);
   }
 
-  private static OptionalInt search(Path list, Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
+  private static OptionalInt search(
+      Path list, Predicate<String> wanted, Predicate<String> goesOn, int readBytes) {
     try (BufferedReader lines =
         new BufferedReader(
             Channels.newReader(Files.newByteChannel(list), US_ASCII.newDecoder(), readBytes),
