@@ -47,7 +47,6 @@ final class ProofsTest {
   }
 
   @Test
-  @KnownBug("V5")
   void aThirdSourceThatWasLiftedByAsMuchProvesNothing() {
     emit(TAG_NS + 100, "guard", "lock", TAG_NS);
     emit(TAG_NS + 100, "relay", "ping", TAG_NS);
