@@ -15,7 +15,19 @@ Trusting each line's own time was simpler, but an emitter may have had the offse
 
 Java's bounds also missed a stop of under 20 ms. Two readings no longer narrow each other if the wall clock gained 0.5 ms between them (`ClockHolesTest.theMonotonicClockOfAnEmitter4MsAwayStopsFor8Ms`).
 
-**Left.** They still miss a slew of over 1,250 parts in a million that is undone before the next reading, which has a test that is expected to fail. A real slew moves the wall clock alike, so it shows nowhere. They also miss the lift of a lone event by an emitter of 0.1.0.
+They also missed a time daemon's slew of over 1,250 parts in a million, which moves the wall clock alike.
+
+| The slew | Fix | Test |
+|---|---|---|
+| One way, and small enough to pass for drift over a long cut | Whatever two readings prove the offset to have moved by may have come at any time between them, at up to a tenth of the time | `ErrorBoundTest.aQuickSlewDuringACutIsWithinTheBounds` |
+| Undone before the next reading | The clock is compared with `CLOCK_MONOTONIC_RAW` several times a second, and the excess widens the bounds between those readings (`Slews`, `UnslewedClock`) | `ClockHolesTest.anEmittersMonotonicClockIsSlewedWhileItIsCutOff` |
+
+That costs the agent a thread. The simulator's emitters all have the unslewed clock. I did not slew a real kernel's clock, which would have moved it for every process on the machine.
+
+My first version let any proven slew take an event back behind its source's promise. Plain drift then did that too, so only a slew that was seen does.
+
+**Left.** A Java emitter reads the unslewed clock only on Java 22 and later, with native access enabled. Without that it misses a slew that is undone before the next reading, and a forward one in the 1.5 s after its last reading, for which it has made promises.
+The agent, which serves Python and Node, misses a slew while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
 
 ## Why no design can know
 
@@ -29,9 +41,7 @@ An emitter of 0.1.0 sends only the lifted time. A lone event that a tag lifted b
 
 ## What could be known, and was not built
 
-A model that reviewed my first argument showed that it claimed too much.
-
-- Python, and the agent and nodes on JDK 25, can read `CLOCK_MONOTONIC_RAW`, which is never slewed. An agent could serve Java and Node with it.
-- Where only the emitter is cut off, as in the test that is expected to fail, a bound of a tenth would break no promise. It would cost more races, in every stretch between two readings.
+Where only the emitter is cut off, a bound of a tenth of the time to the nearest reading would need no unslewed clock. But the emitter cannot tell that from an outage of the cluster. It would make races of events 200 ms apart after any cut of a few seconds,
+which the simulator's oracle counts as needless doubt.
 
 The product allows 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.

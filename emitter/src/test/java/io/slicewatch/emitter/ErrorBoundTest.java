@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static java.util.Objects.requireNonNull;
@@ -39,6 +40,24 @@ class ErrorBoundTest {
     assertThat(events).allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < MS);
     assertThat(events.stream().mapToLong(e -> e.earlyNs() + e.lateNs()).average().orElseThrow())
         .isLessThan(0.8 * MS);
+  }
+
+  /** This host has no unslewed clock, and over the whole cut the slew passes for drift. */
+  @ParameterizedTest
+  @CsvSource({"2, 70", "1, -70", "59, 70", "59, -70", "2, 3", "2, -3"})
+  void aQuickSlewDuringACutIsWithinTheBounds(int afterS, int byMs) {
+    Emitter emitter = host.connect(SOURCE);
+    host.silent.addAll(VirtualHost.NODES);
+    emitEvery(emitter, 100, 10 * afterS);
+    for (int ms = 0; ms < Math.abs(byMs); ms++) {
+      host.slewedNs += Integer.signum(byMs) * MS;
+      emitEvery(emitter, 12, 1);
+    }
+    emitEvery(emitter, 100, Math.abs(byMs) > 10 ? 10 * (60 - afterS) : 40);
+    host.silent.clear();
+    host.resetConnections();
+    host.run(6000);
+    assertThat(checked(host)).isNotEmpty();
   }
 
   @Test

@@ -44,6 +44,10 @@ final class VirtualHost implements Platform {
   /** How much faster than the cluster's the host's clock runs. */
   long driftPerMillion;
 
+  /** How far a time daemon has moved the monotonic clock. */
+  long slewedNs;
+
+
   private final long wallErrorNs;
   private final Random random;
   private final PriorityQueue<Due> agenda =
@@ -115,7 +119,7 @@ final class VirtualHost implements Platform {
   @Override
   public long monotonicNs() {
     long nowNs = elapsedNs - suspendedNs;
-    return nowNs + nowNs * driftPerMillion / 1_000_000 - 5_000 * MS;
+    return nowNs + nowNs * driftPerMillion / 1_000_000 - 5_000 * MS + slewedNs;
   }
 
   @Override

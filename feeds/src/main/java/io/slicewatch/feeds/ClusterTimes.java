@@ -16,6 +16,7 @@ public final class ClusterTimes {
   private static final long IDLE_PAUSE_MS = 500;
   private static final long LEAST_PAUSE_MS = 25;
   private static final long POLL_MS = 5;
+  private static final long WATCH_PAUSE_MS = 50;
 
   /** The first calls of a process are slow, and so say little. */
   private static final int FIRST_READINGS = 5;
@@ -54,6 +55,7 @@ public final class ClusterTimes {
     }
     times.readings.add(best);
     Thread.ofPlatform().daemon().name("cluster-clock").start(times::keepReading);
+    Thread.ofPlatform().daemon().name("slews").start(times::keepWatching);
     return times;
   }
 
@@ -85,6 +87,18 @@ public final class ClusterTimes {
           unreachable.warn("the cluster does not tell its time: " + refused.getMessage());
         }
         wanted.drainPermits();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A call for the time may hang for as long as the cluster is away. */
+  private void keepWatching() {
+    try {
+      while (true) {
+        readings.watchForSlews();
+        Thread.sleep(WATCH_PAUSE_MS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -68,6 +68,11 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public long unslewedNs() {
+    return UnslewedClock.nowNs();
+  }
+
+  @Override
   public long randomLong() {
     return RANDOM.nextLong();
   }

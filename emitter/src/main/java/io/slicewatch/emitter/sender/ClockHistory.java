@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import java.util.function.LongSupplier;
 import static io.slicewatch.wire.Protocol.driftNs;
 
 import java.util.ArrayList;
@@ -14,6 +15,9 @@ import java.util.List;
  * late. So a moment is <em>confirmed</em> only once a later reading has come. Where those two
  * readings leave no room for a stop, each narrows the other's end of the interval too.
  *
+ * <p>A time daemon may also slew the clock, far faster than any drift. So whatever the offset is
+ * known to have moved by between two readings may have come at any time between them.
+ *
  * <p>An <em>offset</em> is cluster time less monotonic time.
  */
 final class ClockHistory {
@@ -22,6 +26,12 @@ final class ClockHistory {
 
   private static final long CLOSEST_READINGS_NS = 10_000_000;
   private static final int MOST_READINGS = 1024;
+
+  /** Linux slews a clock by at most one part in this many. */
+  private static final int FASTEST_SLEW = 10;
+
+  /** Promises allow for this much beyond the drift. */
+  private static final long HARMLESS_SLEW_NS = 1_000_000;
 
   /** A reading that is wider than this is worth retrying even if there is no better one. */
   private static final long WIDE_NS = 500_000_000;
@@ -39,7 +49,7 @@ final class ClockHistory {
     long earliestNs;
     long latestNs;
 
-    /** Whether a later reading was behind an earlier one, so that neither can be trusted. */
+    /** Whether the moment may be earlier than the reading before it had seemed to prove. */
     boolean contradicted;
   }
 
@@ -58,6 +68,9 @@ final class ClockHistory {
 
     /** Whether the wall clock has shown a stop, perhaps a short one, since the reading before. */
     boolean followsStop;
+
+    /** The total of {@link Slews} at the answer. */
+    long slewedNs;
 
     Reading(long askedNs, long answeredNs, long lowNs, long likelyHighNs, long highNs) {
       this.askedNs = askedNs;
@@ -97,6 +110,16 @@ final class ClockHistory {
   private long stoppedByNs = Long.MIN_VALUE;
 
   private boolean mayHaveStopped;
+  private final Slews slews;
+
+  ClockHistory(LongSupplier monotonicNs, LongSupplier unslewedNs) {
+    this.slews = new Slews(monotonicNs, unslewedNs);
+  }
+
+  /** Call this several times a second, also while no reading comes. */
+  void watchForSlews() {
+    long unused = slews.look();
+  }
 
   boolean isEmpty() {
     return readings.isEmpty();
@@ -165,6 +188,7 @@ final class ClockHistory {
             agrees ? Math.min(highNs, likelyHighAt(askedNs)) : Math.max(lowNs, highNs),
             ranOn ? Math.min(highNs, last().highAt(askedNs)) : highNs);
     reading.followsStop = mayHaveStopped;
+    reading.slewedNs = slews.look();
     mayHaveStopped = false;
     int count = readings.size();
     if (agrees
@@ -232,22 +256,45 @@ final class ClockHistory {
       lowNs = lowBeforeAny(afterIndex, monotonicNs);
     } else {
       Reading before = readings.get(beforeIndex);
+      long sinceNs = monotonicNs - before.answeredNs;
+      long untilNs = after.askedNs - monotonicNs;
+      long slewedNs = after.slewedNs - before.slewedNs;
+      long fellNs = fallNs(before, after);
+      long roseNs = fallNs(after, before);
       lowNs = before.lowAt(monotonicNs);
-      long narrowLowNs = Math.max(lowNs, after.lowAt(monotonicNs));
-      long narrowHighNs = Math.min(highNs, before.highAt(monotonicNs));
       if (highNs < lowNs) {
         into.contradicted = true;
-        lowNs = after.lowAt(monotonicNs);
-        highNs = before.likelyHighAt(monotonicNs);
-      } else if (highNs - lowNs < SHORTEST_STOP_NS
-          && narrowLowNs <= narrowHighNs
-          && !hasStopBetween(beforeIndex, afterIndex)) {
-        lowNs = narrowLowNs;
-        highNs = narrowHighNs;
+        lowNs = after.lowAt(monotonicNs) - slewedNs;
+        highNs = before.likelyHighAt(monotonicNs) + slewedNs;
+      } else {
+        // Only a slew that was seen is reason to go back on a promise.
+        into.contradicted = slewedNs > HARMLESS_SLEW_NS;
+        lowNs -= beyondDriftNs(fellNs, slewedNs, sinceNs);
+        highNs += beyondDriftNs(fellNs, slewedNs, untilNs);
+        long narrowLowNs =
+            Math.max(lowNs, after.lowAt(monotonicNs) - beyondDriftNs(roseNs, slewedNs, untilNs));
+        long narrowHighNs =
+            Math.min(highNs, before.highAt(monotonicNs) + beyondDriftNs(roseNs, slewedNs, sinceNs));
+        if (highNs - lowNs < SHORTEST_STOP_NS
+            && narrowLowNs <= narrowHighNs
+            && !hasStopBetween(beforeIndex, afterIndex)) {
+          lowNs = narrowLowNs;
+          highNs = narrowHighNs;
+        }
       }
     }
     into.earliestNs = monotonicNs + Math.min(lowNs, highNs);
     into.latestNs = monotonicNs + highNs;
+  }
+
+  /** How far one reading's offset may be above another's, if it provably is, and otherwise 0. */
+  private static long fallNs(Reading from, Reading to) {
+    return from.lowNs > to.highNs ? Math.max(from.lowNs - to.lowNs, from.highNs - to.highNs) : 0;
+  }
+
+  /** How much more than drift the offset may have moved in part of the time between readings. */
+  private static long beyondDriftNs(long movedNs, long slewedNs, long withinNs) {
+    return Math.min(Math.max(movedNs - driftNs(withinNs), slewedNs), withinNs / FASTEST_SLEW);
   }
 
   private boolean hasStopBetween(int beforeIndex, int afterIndex) {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.wire.Protocol;
 
 /**
@@ -25,8 +26,13 @@ public final class ClockReadings {
     }
   }
 
-  private final ClockHistory history = new ClockHistory();
+  private final ClockHistory history = new ClockHistory(System::nanoTime, UnslewedClock::nowNs);
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
+
+  /** Call this several times a second, also while no reading comes. */
+  public synchronized void watchForSlews() {
+    history.watchForSlews();
+  }
 
   /** Adds the time that a node gave between two moments, which are later than all before. */
   public synchronized void add(long askedNs, long answeredNs, long timeNs, long errorNs) {

@@ -41,7 +41,7 @@ public final class ClusterTime {
   private final Platform platform;
   private final Jumps jumps;
   private final Sleep sleep;
-  private final ClockHistory history = new ClockHistory();
+  private final ClockHistory history;
   private final long guessedOffsetNs;
   private volatile boolean known;
   private volatile long offsetNs;
@@ -66,6 +66,7 @@ public final class ClusterTime {
   ClusterTime(Platform platform, Jumps jumps) {
     this.platform = platform;
     this.jumps = jumps;
+    this.history = new ClockHistory(platform::monotonicNs, platform::unslewedNs);
     this.sleep = new Sleep(platform);
     this.wallOffsetNs = platform.wallNs() - platform.monotonicNs();
     this.guessedOffsetNs = wallOffsetNs;

@@ -172,6 +172,7 @@ final class LaneConnection implements Platform.Listener {
       return;
     }
     try {
+      sender.clusterTime().history().watchForSlews();
       watchForSilence();
       followPrimary();
       tryAnotherRoute();

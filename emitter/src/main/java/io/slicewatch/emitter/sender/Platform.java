@@ -60,6 +60,11 @@ public interface Platform extends Spool.Allocator {
     return wallNs();
   }
 
+  /** Reads a clock that no time daemon slews. Without one, this is the monotonic clock. */
+  default long unslewedNs() {
+    return monotonicNs();
+  }
+
   /** Any thread. */
   long randomLong();
 

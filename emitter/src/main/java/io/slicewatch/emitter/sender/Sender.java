@@ -198,6 +198,7 @@ public final class Sender {
       platform.schedule(Protocol.PERIOD_NS, this::keepPlacing);
       directory.refresh("");
       time.watchWallClock();
+      time.history().watchForSlews();
       withoutLane.forEach(Session::tend);
     }
   }

@@ -48,7 +48,7 @@ final class SlowReadingsTest {
 
   @Test
   void aReadingThatIsForgottenNoLongerConfirmsWhatASlowOneWouldBound() {
-    ClockHistory first = new ClockHistory();
+    ClockHistory first = new ClockHistory(() -> 0, () -> 0);
     first.add(0, 2_000_000, -1_000_000, 1_000_000);
     first.add(3_000_000, 3_003_000_000L, -1_000_000, 3_000_000_000L);
     first.forgetAllButLast();

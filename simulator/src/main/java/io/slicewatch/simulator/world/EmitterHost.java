@@ -104,6 +104,11 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
+  public long unslewedNs() {
+    return host.awakeNs();
+  }
+
+  @Override
   public long randomLong() {
     return random.nextLong();
   }

@@ -129,7 +129,7 @@ public final class Host {
     }
   }
 
-  private long awakeNs() {
+  long awakeNs() {
     return (suspendedAtNs == AWAKE ? world.elapsedNs() : suspendedAtNs) - sleptNs;
   }
 
