@@ -1,6 +1,6 @@
 # V17: true violations were withdrawn after a suspension, or a fault of the cluster
 
-State: partly fixed
+State: fixed
 
 **Found by** a model checking the promises under faults, on real processes.
 
@@ -14,7 +14,11 @@ as wide as the outage, and it counted at once. [V20](V20-needless-clock-gaps.md)
 But a `clock` gap hides events of every type, since it may also have misplaced some, and so no gap of named types was taken to cover it. The engine called it late news, and widened it by 50 ms.
 A gap that starts inside an open one of its own source is now no news (`SuspendedEmitterTest.norDoesOneThatOutlastsTheSourceWait`).
 
-**Cost.** None.
+**When over 32 sources of a lane fall silent within 10 s** they share gaps that name none of them, so that fix did not apply. A stretch's notice now names the gap that its sources had open (`SuspendedEmitterTest.norDoesOneAmongMany`).
 
-**Left.** When over 32 sources of a lane fall silent within 10 s they share gaps that name none of them, and violations from just before may still be withdrawn. `SuspendedEmitterTest.norDoesOneAmongMany` shows it, and is expected to fail.
-The lane knows who shares the gap, and would have to say so in the `clock` gap's notice. The run with the agent and its partitions was never repeated.
+**A cluster that had to guess the time, and came back 3.6 s behind,** contradicted an adopter's readings. Its `clock` gap reached back by as much, and withdrew a true violation from before the outage (seed 83005592).
+Such a gap now starts after its source's promise, if the guess came after that (`GuessedTimeTest`).
+
+**Cost.** A new kind of notice, which is 8 bytes longer.
+
+**Left.** Nothing known. The run with the agent and its partitions was never repeated.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,6 @@ class SuspendedEmitterTest extends ClusterScenario {
 
   /** So many fall silent at once that they share a gap, which names none of them. */
   @Test
-  @KnownBug(value = "V17", always = false)
   void norDoesOneAmongMany() {
     assertNoWithdrawals(15, 35_000, 150, 4);
   }

@@ -159,16 +159,24 @@ final class SourceGaps {
 
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
-    stretch(source.info.name(), types, fromNs, untilNs, reason);
+    // A cluster that has had to guess the time since is the one that contradicts the promise.
+    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guessedAtNs() > source.promiseNs;
+    long sinceNs = keepsPromise ? Math.max(fromNs, source.promiseNs + 1) : fromNs;
+    stretch(new Gap(source.gapId, source.info.name(), types, sinceNs, reason), untilNs);
   }
 
   /** Records such a stretch for posts, whose sources are not open. */
   void stretch(String source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
+    stretch(new Gap(0, source, types, fromNs, reason), untilNs);
+  }
+
+  /** Takes a gap that has for its ID its source's open gap, or 0. */
+  private void stretch(Gap told, long untilNs) {
     if (isOneOfMany()) {
-      pool.add(new Gap(0, source, types, fromNs, reason), untilNs, 0);
+      pool.add(told, untilNs, 0);
     } else {
-      Gap gap = new Gap(newId(), source, types, fromNs, reason);
-      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+      Gap gap = new Gap(newId(), told.source(), told.types(), told.fromNs(), told.reason());
+      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(gap.fromNs(), untilNs)).during(told.id()));
     }
   }
 

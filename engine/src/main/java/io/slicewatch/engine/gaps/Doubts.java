@@ -240,7 +240,7 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
-    if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
+    if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch.during(news.openGapId()))) {
       herald.tell(rule, stretch, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())

@@ -33,7 +33,11 @@ final class GapCodec {
   private static final int DISMISSED_AS_LOGGED = 4;
 
   private static final int NARROWED = 5;
-  private static final int MAX_FIXED_BYTES = 48;
+
+  /** A stretch that names its sources' open gap. It sorts as any other. */
+  private static final int STRETCH_DURING = 6;
+
+  private static final int MAX_FIXED_BYTES = 56;
   private static final int MAX_UTF8_BYTES = 3;
   private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
 
@@ -65,7 +69,12 @@ final class GapCodec {
             : 0;
     ByteBuffer out =
         ByteBuffer.allocate(MAX_FIXED_BYTES + keyBytes + (gap == null ? 0 : maxTextBytes(gap)));
-    out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
+    if (notice instanceof Stretch stretch && stretch.openGapId() != 0) {
+      out.put((byte) VERSION).put((byte) STRETCH_DURING).putLong(notice.atNs());
+      out.putLong(stretch.openGapId());
+    } else {
+      out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
+    }
     switch (notice) {
       case Opened opened -> writeGap(out, opened.gap());
       case Stretch stretch ->
@@ -125,6 +134,10 @@ final class GapCodec {
         case STRETCH ->
             new Stretch(
                 atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
+        case STRETCH_DURING -> {
+          long openGapId = in.getLong();
+          yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong()).during(openGapId);
+        }
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
         case NARROWED -> readNarrowed(atNs, in);
         case DISMISSED -> new Dismissed(atNs, in.getLong());

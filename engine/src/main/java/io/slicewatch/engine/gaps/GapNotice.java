@@ -58,8 +58,9 @@ public sealed interface GapNotice {
    *     otherwise 0
    * @param parts if a shard has {@link Joined} gaps into this, the IDs of those that still count.
    *     They are never logged
+   * @param openGapId the gap that its sources had open when they told of it, or 0
    */
-  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts)
+  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId)
       implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;
@@ -70,6 +71,15 @@ public sealed interface GapNotice {
 
     public Stretch(long atNs, Gap gap, long untilNs, long lostEvents) {
       this(atNs, gap, untilNs, lostEvents, List.of());
+    }
+
+    Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts) {
+      this(atNs, gap, untilNs, lostEvents, parts, 0);
+    }
+
+    /** Says which gap its sources had open, since one that they share names none of them. */
+    public Stretch during(long silenceId) {
+      return new Stretch(atNs, gap, untilNs, lostEvents, parts, silenceId);
     }
 
     Stretch withParts(List<Long> others) {

@@ -345,12 +345,13 @@ final class Timeline {
    * Whether a gap starts inside an open one of the same source and types. All the events that it
    * may hold have then been allowed for, and none was judged in a wrong place.
    */
-  boolean isInSilenceOfItsSource(Gap gap) {
-    return !gap.source().equals(Gap.SEVERAL_SOURCES)
-        && open.values().stream()
+  boolean isInSilenceOfItsSource(Stretch stretch) {
+    Gap gap = stretch.gap();
+    boolean isNamed = !gap.source().equals(Gap.SEVERAL_SOURCES);
+    return open.values().stream()
             .map(entry -> entry.stretch.gap())
             .anyMatch(silence ->
-                silence.source().equals(gap.source())
+                (silence.id() == stretch.openGapId() || (isNamed && silence.source().equals(gap.source())))
                     && silence.fromNs() <= gap.fromNs()
                     && silence.types().containsAll(gap.types()));
   }

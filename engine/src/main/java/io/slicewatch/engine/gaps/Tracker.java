@@ -405,7 +405,7 @@ final class Tracker {
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
         && !timeline.closedCovers(gap.source(), judged)
-        && !timeline.isInSilenceOfItsSource(gap);
+        && !timeline.isInSilenceOfItsSource(stretch);
   }
 
   /** Takes a gap whose keys are not known. Returns false if it has been taken before. */
