@@ -1,6 +1,6 @@
 # V13: timers forgot the error of cluster time
 
-State: partly fixed
+State: fixed
 
 **Found by** models that reviewed what the docs admit, and checked the promises on real processes: 95 and 142 false violations in two runs.
 
@@ -13,6 +13,7 @@ State: partly fixed
 | The first fix of rates took one stop of the leader's clock for a rate of 26%, and time gained 255 ms. The simulator's check of true time found it | Each round trip must fit the rate by itself, and short ones, which fit any, do not count | `ClockRatesTest`, seed 62000312 |
 | Time leaned for years towards wall clocks that were hours off | It leans only within a minute of them | `LeanTest` |
 | The lean made every timer short or long by 100 parts in a million | It waits for a skew of over 100 ms that has lasted a minute. Nodes then add 6 ms to their bounds, and it starts 70 s later, when every timer of up to a minute has begun with such a bound (`Lean`) | `ClockHolesTest.wallClocksThatAreALittleAheadShortenNoTimer`, its twin for clocks that are behind, and `LeanTest` |
+| A timer of over a minute was still wrong by one part in 10,000 | The lean moves by 6 ms in the longest duration that any rule measures, and waits that long before it starts. Above an hour there is none (`Durations`, `Lean`) | `ClockHolesTest.norDoTheyShortenATimerOfTenMinutes`, `LeanTest`, `DurationsTest` |
 | The documented reset of cluster time made open deadlines fall due early | An election in which no node remembers a time is a `clock` gap, if rules were ever applied | `ClockHolesTest.anOperatorPutsClusterTimeRightWhileATimerRuns` |
 
 **Cost.** That gap stays until it is dismissed, for rules that never forget. Heartbeats and clock readings between nodes have more fields.
@@ -21,20 +22,20 @@ A reboot of every machine with no emitter running on is now a gap even if the wa
 
 While time leans, events that are 12 ms further apart race, and a clock reading has one more field.
 
+With a rule that measures over an hour, as the example rules do, a step of most nodes' wall clocks is no longer mended by itself. Until an operator resets cluster time, rules that read dates only suspect, and Kafka's bounds
+are wider by the step, which from about 1 s makes its records gaps. `status` says so, and gives the remedy. A step of over a minute always had that effect.
+
 ## The lean
 
 To move cluster time by 500 ms is to put 500 ms of error into every timer that runs meanwhile, however slowly it is done. The example rules have a timer of 7 days.
 
 | Option | Why not |
 |---|---|
-| Never lean | It was built, and made every timer right. But one step of the wall clocks, such as a leap second, then left rules that read dates suspecting, and Kafka's records gaps, until the whole cluster was stopped. That is worse, so it was undone |
-| Never lean, and convert dates and Kafka's times by the skew | The engine would need a second time in every guard and deadline, which changes with the log. Not built |
-| Add a term for its duration to each deadline's bound | A row keeps only the bound that its timer began with, before any lean was known. Races, gaps and the scout each work from that. No bound may pass 1 s either, which a timer of three hours would. Not built |
-| Lean by 6 ms in the longest duration that any rule measures | Sound, but with a timer of 7 days it corrects under 1 ms a day, which is never leaning |
+| Never lean | It was built, and made every timer right. But one step of the wall clocks then left rules that read dates suspecting, and Kafka's records gaps, in every cluster. It was undone |
+| Never lean, and convert dates and Kafka's times by the skew | The engine would need a second time in every guard and deadline, which changes with the log. A record does not say whether it was stamped before the step or after, so a backlog would be converted wrongly. Not built |
+| Add a term for its duration to each deadline's bound | A row keeps only the bound that its timer began with, before any lean was known. Races, gaps and the scout each work from that. No bound may pass 1 s either, which a timer of three hours would, so it too must lean by at most 1 s in the longest timer. Stored times and timers that follow each other would each need the term as well. Not built |
+| **Lean by 6 ms in the longest duration that any rule measures** | Chosen in the end. With a timer of 7 days it is never leaning, for which I first rejected it. But that leaves doubt that is reported and has a remedy, where the faster lean left false violations |
 | Widen bounds by all that the longest timer needs | Every hand-off within a second would race, for days |
 | Make the lean a gap | It would doubt every timer for hours, to mend a date |
 
-**Left.** A timer of over a minute that runs during a lean is wrong by up to one part in 10,000, of which 6 ms are covered. `ClockHolesTest.norDoTheyShortenATimerOfTenMinutes` shows it, and is expected to fail.
-The second and third options would each fix it.
-
-If most nodes' monotonic clocks run fast, every duration is short by as much. A restart of every machine makes no gap where there is no uptime to show it, which is on systems other than Linux, or during an upgrade, whose file `clock` is an earlier release's.
+**Left.** Nothing that the cluster can know. If most nodes' monotonic clocks run fast, every duration is short by as much. A restart of every machine makes no gap where there is no uptime to show it, which is on systems other than Linux, or during an upgrade, whose file `clock` is an earlier release's.

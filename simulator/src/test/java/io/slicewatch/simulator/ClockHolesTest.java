@@ -100,7 +100,6 @@ class ClockHolesTest {
   }
 
   @Test
-  @KnownBug("V13")
   void norDoTheyShortenATimerOfTenMinutes() {
     applyRule("rule patient per id { expect ping followed by settle within 10m }");
     Application shop = connect("ping", "settle");
@@ -141,6 +140,11 @@ class ClockHolesTest {
     run(5000);
     settle(connect("settle"), dueNs - 500 * MS);
     assertNoFalseViolation();
+    assertThat(rulesWithAClockGap()).contains("settled", "waits").doesNotContain("locked");
+    assertThat(subscriber.verdicts())
+        .filteredOn(Verdict::suspect)
+        .extracting(one -> one.rule().name() + " " + one.binding().get("id"))
+        .containsExactly("settled k");
   }
 
   @ParameterizedTest
@@ -208,7 +212,6 @@ class ClockHolesTest {
   }
 
   @Test
-  @KnownBug("V12")
   void aVirtualMachineIsPausedWhileEveryOtherMachineRestarts() {
     suspendWhileEveryOtherRestarts(
         sleeper -> {
@@ -217,6 +220,50 @@ class ClockHolesTest {
           cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::losePower);
         },
         cluster::boot);
+  }
+
+  /** The node that leads afterwards may be either. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 1500})
+  void thatIsAGap(int betweenMs) {
+    suspendWhileEveryOtherRestarts(
+        sleeper -> {
+          sleeper.loseUptime(Duration.ofSeconds(5));
+          sleeper.setWallError(Duration.ofSeconds(-5));
+          cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::losePower);
+        },
+        host -> {
+          run(betweenMs);
+          cluster.boot(host);
+        });
+    assertThat(rulesWithAClockGap()).contains("waits");
+  }
+
+  /** A battery's clock is a little off, or an emitter or a second machine has kept the time. */
+  @ParameterizedTest
+  @CsvSource({"2, 1500, false", "2, 60000, true", "1, 60000, false"})
+  void otherRestartsOfMachinesAreNone(int machines, int aheadMs, boolean emitterRuns) {
+    Application shop = connect("order");
+    var _ = order(shop);
+    if (!emitterRuns) {
+      shop.close();
+      run(2000);
+      shop.kill();
+    }
+    List<Host> down = cluster.hosts().stream().limit(machines).toList();
+    down.forEach(Host::losePower);
+    down.forEach(host -> host.setWallError(Duration.ofMillis(aheadMs)));
+    run(5000);
+    down.forEach(cluster::boot);
+    run(90_000);
+    assertThat(subscriber.verdicts()).singleElement().matches(Verdict::isViolation);
+  }
+
+  private Stream<String> rulesWithAClockGap() {
+    return subscriber.verdicts().stream()
+        .filter(one -> one.binding().isEmpty())
+        .filter(one -> one.gaps().stream().anyMatch(gap -> gap.cause().equals("clock")))
+        .map(one -> one.rule().name());
   }
 
   private void suspendWhileEveryOtherRestarts(Consumer<Host> beforeWaking, Consumer<Host> boot) {
@@ -261,7 +308,6 @@ class ClockHolesTest {
   }
 
   @Test
-  @KnownBug("V16")
   void anEmittersMonotonicClockIsSlewedWhileItIsCutOff() {
     Application guard = connect("lock");
     Application visitor = connect("open");

@@ -1,5 +1,16 @@
 package io.slicewatch.simulator;
 
+import static org.assertj.core.api.Assertions.within;
+import static java.util.Objects.requireNonNull;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.wire.ClockReading;
+import io.slicewatch.cluster.clock.ClockMessage;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Post;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -15,7 +26,6 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,11 +73,12 @@ class ClockJumpsTest {
     assertOnlyAClockGapIsReported();
   }
 
-  @Test
-  @KnownBug("N1")
-  void andSoIsOneOfUnder5Ms() {
+  /** One that is too short to be seen lies within the least bound of a deadline. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 2200, 2400, 2600, 3000, 4800})
+  void andSoIsOneOfUnder5Ms(int jumpUs) {
     long dueNs = orderAndLeave();
-    node(0).jumpEveryClock(Duration.ofNanos(4_800_000));
+    node(0).jumpEveryClock(Duration.ofNanos(1000L * jumpUs));
     settleOne(dueNs, Duration.ofNanos(100_000));
     assertThat(subscriber.violations())
         .noneMatch(one -> one.binding().equals(Map.of("id", "settled")));
@@ -119,6 +130,76 @@ class ClockJumpsTest {
     jump(node(afterLeader), 800, true);
     settleOneJustInTime(dueNs);
     assertOnlyAClockGapIsReported();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"95, 120", "26, 30000", "313, 800"})
+  void aLeadersClockThatStopsAndJumpsAtOnceDoesNeither(int stopMs, int jumpMs) {
+    long dueNs = orderAndLeave();
+    Host leader = node(0);
+    leader.suspend();
+    run(stopMs);
+    jump(leader, jumpMs, false);
+    leader.resume();
+    settleOne(dueNs, Duration.ofMillis(5));
+    assertOnlyTheUnsettledOneIsReported();
+  }
+
+  /** The lane is on the node that takes the post, so no other clock has a say in its time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aPostThatComesBeforeAJumpIsDisputedIsNotTakenForLate(int afterLeader) {
+    long dueNs = orderAndLeave();
+    Host node = node(afterLeader);
+    List<LogChain> lanes = cluster.map().lanes();
+    String source =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "client" + number)
+            .filter(name -> lanes.get(Math.floorMod(Post.hash(name), 3)).primary().node() == node.id())
+            .findFirst()
+            .orElseThrow();
+    Post post = new Posted(RuleSet.compile(RULES)).event(source, "settle", "settled").numbered(0);
+    world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minusMillis(100));
+    jump(node, 400, true);
+    long nowNs = node.monotonicNs();
+    var submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
+    assertThat(new Operator(cluster).await(PostDesk.address(node.id()), submit, Duration.ofSeconds(5)))
+        .containsInstanceOf(Post.Taken.class);
+    run(10_000);
+    assertThat(subscriber.violations())
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("id", "unsettled"));
+  }
+
+  /** The node of the lane that logs it hears of the guess only when its frontier has passed it. */
+  @Test
+  void aGapIsLoggedThoughWordOfItIsSlow() {
+    long dueNs = orderAndLeave();
+    for (long choice = 0; cluster.map().log(0).primary().node() == node(0).id(); choice++) {
+      var _ = new Operator(cluster).await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, choice));
+      run(1000);
+    }
+    world.network().setFilter((_, _, message) ->
+        message instanceof ClockMessage.Reading reading && reading.guessedAtNs() > 0);
+    jump(node(0), 90, true);
+    run(3000);
+    world.network().setFilter((_, _, _) -> false);
+    settleOneJustInTime(dueNs);
+    assertOnlyAClockGapIsReported();
+  }
+
+  @Test
+  void aNodesReadingsHoldTheTrueTimeBeforeItsJumpIsDisputed() {
+    var _ = orderAndLeave();
+    Host node = node(0);
+    jump(node, 800, true);
+    var agent = (NodeAgent) requireNonNull(node.actor(Address.agent(node.id())));
+    ClusterClock clock = agent.services().clock();
+    for (int ms = 0; ms < 3000; ms += 10) {
+      ClockReading reading = clock.reading(0, clock.nowNs());
+      assertThat(reading.sentNs()).isCloseTo(world.trueTimeNs(), within(reading.errorNs() + 1_000_000));
+      run(10);
+    }
   }
 
   private void assertOnlyAClockGapIsReported() {

@@ -23,6 +23,13 @@ public final class CalendarSkew {
 
   private CalendarSkew() {}
 
+  /** Says what an operator can do about a skew that will not go by itself, and is otherwise empty. */
+  public static String remedy(ClusterClock clock) {
+    return Lean.mends(clock.calendarSkewNs(), clock.longestDurationNs())
+        ? ""
+        : "set the wall clocks if they are wrong, or else reset cluster time as docs/operations.md says";
+  }
+
   public static boolean matters(long skewNs) {
     return Math.abs(skewNs) > TOLERATED_NS;
   }

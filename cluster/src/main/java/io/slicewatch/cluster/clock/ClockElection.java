@@ -112,11 +112,11 @@ final class ClockElection {
     List<Counted> running = with(Basis.RUNNING, votes.values());
     if (!running.isEmpty()) {
       List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
-      Counted chosen = sure.isEmpty() ? unlessStopped(middleOf(running)) : middleOf(sure);
+      Counted chosen = unlessStopped(middleOf(sure.isEmpty() ? running : sure));
       // A node whose wall clock has just been set is unsure for a moment.
       return chosen.vote().errorNs() >= UNSURE_NS && waitedNs < WITNESS_WAIT_NS
           ? null
-          : chosen.result();
+          : narrowedByWitnesses(chosen);
     }
     long floorNs = votes.values().stream().mapToLong(c -> c.vote().floorNs()).max().orElseThrow();
     List<Counted> possible =
@@ -144,6 +144,12 @@ final class ClockElection {
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+  }
+
+  /** This node's vote, if the result will be another node's running clock. */
+  @Nullable ClockVote ownVoteBesideARunningOne() {
+    Counted own = votes.get(self);
+    return own == null || with(Basis.RUNNING, votes.values()).isEmpty() ? null : own.vote();
   }
 
   /** Whether any vote rests on more than a wall clock. */
@@ -185,11 +191,25 @@ final class ClockElection {
   /** A running clock whose error says that it may have stopped yields to a witnessed one. */
   private Counted unlessStopped(Counted running) {
     List<Counted> later =
-        with(Basis.CONFIRMED, votes.values()).stream()
+        witnessed()
             .filter(other -> isBehind(running.offsetNs(), 0, other))
             .filter(other -> !isBehind(running.offsetNs(), running.result().errorNs(), other))
             .toList();
     return later.isEmpty() ? running : middleOf(later);
+  }
+
+  /** A running clock is no further from the truth than from a witness that bears it out. */
+  private Result narrowedByWitnesses(Counted running) {
+    long errorNs =
+        witnessed()
+            .filter(other -> Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
+            .mapToLong(other -> 2 * other.result().errorNs())
+            .reduce(running.result().errorNs(), Math::min);
+    return new Result(running.offsetNs(), errorNs, false);
+  }
+
+  private Stream<Counted> witnessed() {
+    return Stream.of(Basis.CONFIRMED, Basis.CORRECTED).flatMap(basis -> with(basis, votes.values()).stream());
   }
 
   /** A suspended witness may happen to bear out a wall clock that was set back. */

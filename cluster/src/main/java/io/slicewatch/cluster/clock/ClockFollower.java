@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import java.util.function.Supplier;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 
@@ -15,7 +16,6 @@ public final class ClockFollower {
   private static final long TIGHT_NS = Duration.ofMillis(1).toNanos();
   private static final long BELIEVED_AT_ONCE_NS = Duration.ofMillis(2).toNanos();
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
-  private static final long LEAST_PUSH_NS = Duration.ofMillis(5).toNanos();
   private static final long PUSH_TOLD_NS = Duration.ofMillis(1500).toNanos();
 
   private final SlewedClock clock;
@@ -31,18 +31,19 @@ public final class ClockFollower {
     this.bootId = bootId;
   }
 
-  public ClockMessage.Probe probe(long nowNs) {
+  public ClockMessage.Probe probe(long nowNs, Supplier<ClockVote> vote) {
     return new ClockMessage.Probe(
         bootId,
         nowNs,
         clock.isSet() ? nowNs + clock.lowOffsetNs() : 0,
         clock.leapNs(),
-        nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0);
+        nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0,
+        clock.isSet() ? null : vote.get());
   }
 
   /** Takes the leader's answer, which has just arrived. */
   public void read(ClockMessage.Reading reading, long nowNs) {
-    if (reading.bootId() != bootId) {
+    if (reading.bootId() != bootId || clock.wasUpsetSince(reading.sentNs())) {
       return;
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
@@ -63,7 +64,7 @@ public final class ClockFollower {
         lowNs = Math.max(lowNs, ownLowNs);
         highNs = Math.min(highNs, ownHighNs);
       } else if (clock.isSet()
-          && lowNs - ownHighNs > Math.max(LEAST_PUSH_NS, 2 * clock.wallGainNs())) {
+          && lowNs - ownHighNs > Math.max(ClockElection.NEGLIGIBLE_NS, 2 * clock.wallGainNs())) {
         pushedNs = lowNs - ownHighNs;
         pushedAtNs = nowNs;
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
@@ -36,6 +37,9 @@ public final class ClockKeeper {
   /** For this long after the leader has stepped on purpose, others may tell of being pushed. */
   private static final long OWN_STEP_NS = Duration.ofSeconds(5).toNanos();
 
+  /** One round of probes takes a push to the others, and the next brings word of it. */
+  private static final long PUSH_HEARD_WITHIN_NS = Duration.ofMillis(500).toNanos();
+
   private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
 
   /** How long an election over a slow network stays open to correction. */
@@ -51,6 +55,7 @@ public final class ClockKeeper {
   private final ClockRates rates = new ClockRates();
   private final LeapTrial trial;
   private final Lean lean;
+  private final LoneClock lone;
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
   private int upsets;
@@ -75,6 +80,7 @@ public final class ClockKeeper {
     this.upsetAtNs = nowNs;
     this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
+    this.lone = new LoneClock(clock);
     this.lean = new Lean(nowNs);
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
@@ -85,14 +91,20 @@ public final class ClockKeeper {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
+    clock.noteGuess(vote.guessedAtNs());
+    if (clock.wasUpsetSince(trip.sentNs())) {
+      return;
+    }
+    if (vote.basis() == ClockVote.Basis.RUNNING) {
+      lone.hearRunning(node, machineOf(node, map), nowNs);
+    }
     if (node != self) {
       rates.record(node, trip);
       goBack(trial.hear(node, vote, trip), nowNs);
     }
     election.count(node, vote, notBeforeNs, nowNs);
-    clock.noteGuess(vote.guessedAtNs());
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
-    if (result != null) {
+    if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs)) {
       // Rules that were applied show that there was a time before, which every node has forgotten.
       boolean isReset = !election.remembersTime() && map.inForce().number() > 0;
       clock.noteGuess(result.isGuess() || isReset ? nowNs + result.offsetNs() : 0);
@@ -116,6 +128,16 @@ public final class ClockKeeper {
             > Protocol.MAX_ERROR_NS) {
       measureSkew(nowNs);
     }
+  }
+
+  private boolean doubtsLoneClock(long timeNs, long nowNs) {
+    ClockVote own = election.ownVoteBesideARunningOne();
+    return own != null && lone.holdsBack(self, own, timeNs, nowNs);
+  }
+
+  private static String machineOf(int node, ClusterMap map) {
+    Member member = map.member(node);
+    return member == null ? "" : member.machine();
   }
 
   /**
@@ -155,7 +177,7 @@ public final class ClockKeeper {
     boolean counts =
         pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
     if (objects && counts && pushed.heed()) {
-      clock.noteGuess(clock.nowNs());
+      clock.noteGuess(clock.nowNs() - PUSH_HEARD_WITHIN_NS);
     }
   }
 
@@ -164,6 +186,7 @@ public final class ClockKeeper {
       upsets = clock.upsets();
       upsetAtNs = nowNs;
       claims.clear();
+      errorNs = Math.max(errorNs, clock.isSet() ? clock.highOffsetNs() - clock.targetOffsetNs() : 0);
       election = new ClockElection(self, nowNs);
     }
   }
@@ -200,21 +223,24 @@ public final class ClockKeeper {
 
   /** Answers another node's probe, or returns null while this one is not sure of the time. */
   public ClockMessage.@Nullable Reading answer(
-      int node, ClockMessage.Probe probe, long nowNs, int members) {
+      int node, ClockMessage.Probe probe, long nowNs, ClusterMap map) {
     if (!clock.isSet()) {
       return null;
     }
     probedNs = nowNs;
     forgetWhatAJumpSpoiled(nowNs);
-    if (probe.earliestNs() != 0) {
+    lone.hearRunning(self, machineOf(self, map), nowNs);
+    ClockVote vote = probe.vote();
+    if (vote == null) {
+      lone.hearRunning(node, machineOf(node, map), nowNs);
       clock.confirm(probe.earliestNs());
-      if (trial.isOpen(nowNs)) {
-        return null;
-      }
+    }
+    if (vote == null ? trial.isOpen(nowNs) : lone.holdsBack(node, vote, clock.nowNs(), nowNs)) {
+      return null;
     }
     hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);
-    long periodNs = ClockMessage.probePeriodNs(members);
+    long periodNs = ClockMessage.probePeriodNs(map.members().size());
     if (probe.earliestNs() != 0) {
       claims.put(node, new Claim(probe.earliestNs() - nowNs, probe.leapNs(), nowNs));
       if (probe.earliestNs() - nowNs > clock.targetOffsetNs()) {
@@ -269,7 +295,7 @@ public final class ClockKeeper {
     forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
-    long leanNs = lean.tick(clock.calendarSkewNs(), nowNs);
+    long leanNs = lean.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
     clock.setLeanError(lean.errorNs());
     if (leanNs != 0) {
       clock.aimAt(clock.targetOffsetNs() + leanNs);

@@ -65,7 +65,9 @@ public final class ClockMemory {
             bytes -> {
               List<Saved> found = StoredRecords.read(bytes, Saved.class);
               saved = found.isEmpty() ? null : found.getFirst();
-              clock.noteGuess(saved == null ? 0 : saved.guessedAtNs);
+              if (saved != null) {
+ clock.remember(saved.clusterNs, saved.guessedAtNs);
+}
               done.run();
             });
   }
@@ -145,6 +147,9 @@ public final class ClockMemory {
     long floorNs = saved == null ? 0 : saved.clusterNs;
     long byWallNs = wallNs + (saved == null ? 0 : saved.aheadOfWallNs);
     witnesses.removeIf(witness -> witness.nowNs() + witness.errorNs() < floorNs);
+    if (!witnesses.stream().allMatch(Witness::mayHaveSlept)) {
+      witnesses.removeIf(Witness::mayHaveSlept);
+    }
     if (witnesses.isEmpty()) {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guessedAtNs)
@@ -162,7 +167,8 @@ public final class ClockMemory {
         && best.stream().anyMatch(one -> bearsOut(one, byWallNs))) {
       return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
     }
-    Basis basis = middle.measuredErrorNs() <= ERROR_NS ? Basis.CORRECTED : Basis.ROUGH;
+    boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
+    Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
     return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guessedAtNs);
   }
 

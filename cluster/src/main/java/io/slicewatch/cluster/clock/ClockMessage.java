@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 
@@ -17,8 +18,9 @@ public sealed interface ClockMessage extends Message {
    * @param earliestNs a cluster time that the sender knows to be past, or 0
    * @param leapNs how much of that rests on a leap of its clock that nobody has borne out
    * @param pushedNs how far a reading has just moved its clock ahead, though that had shown no stop
+   * @param vote what a sender that has no time yet takes it to be
    */
-  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs)
+  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs, @Nullable ClockVote vote)
       implements ClockMessage {}
 
   /**

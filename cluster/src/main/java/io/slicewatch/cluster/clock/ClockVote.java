@@ -36,7 +36,7 @@ public record ClockVote(
     REMEMBERED,
     /** The same, on a machine that has restarted, so that its wall clock has been set anew. */
     REBOOTED,
-    /** Witnesses that contradict the wall clock, none of which could be read within 20 ms. */
+    /** Witnesses that contradict the wall clock, but may have slept or be over 20 ms off. */
     ROUGH,
     /** A better witness that contradicts the wall clock. */
     CORRECTED,

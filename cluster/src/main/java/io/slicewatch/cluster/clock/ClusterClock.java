@@ -15,6 +15,11 @@ public interface ClusterClock {
     return nowNs();
   }
 
+  /** How much of the time at a recent moment on the monotonic clock rests on such a leap. */
+  default long unconfirmedAtNs(long monotonicNs) {
+    return 0;
+  }
+
   /**
    * The most that {@link #nowNs} may be wrong by, either way. Read it after the time that it is to
    * cover. It may be many seconds, as after a suspension, until the node has heard from others.
@@ -31,11 +36,21 @@ public interface ClusterClock {
     return 0;
   }
 
+  /** The longest duration that any rule measures, which limits how fast that skew is mended. */
+  default long longestDurationNs() {
+    return 0;
+  }
+
   /**
    * The last time at which the cluster went on after an outage or a jump whose length no clock
    * could tell, or 0. Any duration that spans it may be wrong.
    */
   default long guessedAtNs() {
+    return 0;
+  }
+
+  /** A time up to which this node ran, and knew of no guess after a given one. It may be 0. */
+  default long unguessedUntilNs(long lastGuessNs) {
     return 0;
   }
 

@@ -90,7 +90,8 @@ public final class EmitterWitnesses {
             new Witness(
                 time.nowNs() + halfTripNs,
                 time.errorNs() + halfTripNs,
-                time.measuredErrorNs() + halfTripNs);
+                time.measuredErrorNs() + halfTripNs,
+ time.process() == 0);
         long process = time.process() == 0 ? askedNs : time.process();
         forgetSpoiled();
         Answer old = answersByProcess.get(process);

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.ClockReading;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
@@ -13,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * forwards.
  *
  * <p>The bound comes from the last interval that the true offset was known to be in, widened for
- * drift. A monotonic clock may also stop. Until other nodes show that, only the wall clock can, so
- * when it gains on this clock the bound widens by as much.
+ * drift.
  *
- * <p>It may jump ahead too. If the machine's other clocks show that, nobody ever sees the jump.
- * Otherwise it is a <em>leap</em>, like any pause, until another node's clock bears it out.
+ * <p>A monotonic clock may also stop, or jump ahead. If the machine's other clocks show that, the
+ * reading that meets it makes up for it, so nobody ever sees it. Otherwise a jump is a
+ * <em>leap</em>, like any pause, until another node's clock bears it out. A stop may show in the
+ * wall clock alone, so when that gains on this clock the bound widens by as much.
  */
 public final class SlewedClock implements ClusterClock {
   private static final long JUMP_NS = Duration.ofMillis(5).toNanos();
@@ -35,6 +39,9 @@ public final class SlewedClock implements ClusterClock {
   /** A node reads its clock at least five times a second. */
   static final long SHORTEST_LEAP_NS = Duration.ofMillis(250).toNanos();
 
+  /** Other nodes dispute a jump this soon. Without any, to state it for longer would make gaps. */
+  private static final long DISPUTED_WITHIN_NS = Duration.ofMillis(1200).toNanos();
+
   /** Clocks that are nearer than this bear each other out. */
   static final long AGREEING_NS = Duration.ofMillis(100).toNanos();
 
@@ -43,7 +50,10 @@ public final class SlewedClock implements ClusterClock {
   private final JumpWatch jumps;
   private long lookedNs;
   private long leapNs;
+  private long leapBeganNs;
+  private long leapEndedNs;
   private int upsets;
+  private long upsetAtNs;
 
   private boolean set;
   private long sinceNs;
@@ -57,15 +67,17 @@ public final class SlewedClock implements ClusterClock {
   private long lowOffsetNs;
   private long highOffsetNs;
   private long disputeNs;
-  private long skippedNs;
 
   private long wallAheadNs;
-  private long wallAheadWhenSetNs;
+  private long stoppedBeforeNs;
   private boolean mayHaveStopped;
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
   private volatile long leanErrorNs;
+  private volatile long longestDurationNs = Durations.ENDLESS;
   private long guessedAtNs;
+  private long rememberedNs;
+  private long rememberedGuessNs;
 
   /** Takes clocks that every thread may read. */
   public SlewedClock(
@@ -74,6 +86,7 @@ public final class SlewedClock implements ClusterClock {
     this.wallNs = wallNs;
     this.jumps = new JumpWatch(monotonicNs, wallNs, uptime);
     this.lookedNs = monotonicNs.getAsLong();
+    this.upsetAtNs = lookedNs;
   }
 
   /** Until it is set, this clock has no meaning, and the agent gives it to nobody. */
@@ -91,6 +104,20 @@ public final class SlewedClock implements ClusterClock {
   public synchronized long confirmedNs() {
     long atNs = look();
     return atNs + Math.min(offsetAt(atNs), targetOffsetNs - leapNs);
+  }
+
+  @Override
+  public synchronized long unconfirmedAtNs(long momentNs) {
+    var _ = look();
+    return Math.clamp(momentNs - leapBeganNs, 0, leapNs);
+  }
+
+  /** A leap can only have put this clock ahead, so it widens only the reading's early end. */
+  @Override
+  public synchronized ClockReading reading(long stampNs, long receivedNs) {
+    long nowNs = nowNs();
+    long halfNs = lookedNs - leapEndedNs < DISPUTED_WITHIN_NS ? leapNs / 2 : 0;
+    return new ClockReading(stampNs, receivedNs - halfNs, nowNs - halfNs, errorNs() + halfNs);
   }
 
   /** How much of the target rests on leaps that no other node has borne out. */
@@ -111,13 +138,16 @@ public final class SlewedClock implements ClusterClock {
     leapNs = aheadNs <= AGREEING_NS ? 0 : Math.min(leapNs, aheadNs);
   }
 
-  /**
-   * Counts the monotonic clock's jumps, and its stops before this one was set. Each spoils the
-   * offsets that were measured before it.
-   */
+  /** Counts the monotonic clock's jumps and stops. Each spoils the offsets measured before it. */
   synchronized int upsets() {
     var _ = look();
     return upsets;
+  }
+
+  /** Whether there has been such an upset since a moment. */
+  synchronized boolean wasUpsetSince(long momentNs) {
+    var _ = look();
+    return upsets > 0 && upsetAtNs - momentNs > 0;
   }
 
   @Override
@@ -139,7 +169,24 @@ public final class SlewedClock implements ClusterClock {
 
   @Override
   public synchronized long steppedSinceNs(long momentNs) {
+    var _ = look();
     return momentNs - steppedAtNs <= 0 ? steppedNs : 0;
+  }
+
+  @Override
+  public long longestDurationNs() {
+    return longestDurationNs;
+  }
+
+  /** Takes the cluster's newest rules. */
+  public void follow(Program program) {
+    long nowNs = nowNs();
+    longestDurationNs =
+        program.rules().stream()
+            .filter(rule -> rule.untilNs() > nowNs)
+            .mapToLong(rule -> Durations.longestNs(rule.rule()))
+            .max()
+            .orElse(0);
   }
 
   void setLeanError(long errorNs) {
@@ -153,6 +200,18 @@ public final class SlewedClock implements ClusterClock {
   @Override
   public synchronized long guessedAtNs() {
     return guessedAtNs;
+  }
+
+  @Override
+  public synchronized long unguessedUntilNs(long lastGuessNs) {
+    return rememberedGuessNs <= lastGuessNs ? rememberedNs : 0;
+  }
+
+  /** Takes the time, and the last guess, that an earlier process had got to. */
+  synchronized void remember(long timeNs, long guessNs) {
+    rememberedNs = timeNs;
+    rememberedGuessNs = guessNs;
+    noteGuess(guessNs);
   }
 
   synchronized void noteGuess(long atNs) {
@@ -187,41 +246,19 @@ public final class SlewedClock implements ClusterClock {
     long presentNs = offsetAt(atNs);
     offsetThenNs = !set || offsetNs - presentNs > JUMP_NS ? offsetNs : presentNs;
     if (set && offsetThenNs > presentNs) {
-      steppedNs = (atNs - steppedAtNs < STEPS_APART_NS ? steppedNs : 0) + offsetThenNs - presentNs;
-      steppedAtNs = atNs;
+      noteStep(offsetThenNs - presentNs, atNs);
     }
     sinceNs = atNs;
     targetOffsetNs = offsetNs;
     if (!set) {
       compareWithWall();
-      wallAheadWhenSetNs = wallAheadNs;
     }
     set = true;
   }
 
-  synchronized long wallAheadWhenSetNs() {
-    return wallAheadWhenSetNs;
-  }
-
-  /**
-   * Steps over a suspension, unless other nodes have already put the clock right.
-   *
-   * @param moreNs how much longer the suspension may have been
-   */
-  synchronized void skipTo(long offsetNs, long moreNs) {
-    long behindNs = offsetNs - targetOffsetNs();
-    if (behindNs > JUMP_NS) {
-      // The low end waits, so that the error covers a time that another thread has just read.
-      skippedNs += behindNs - JUMP_NS;
-      highOffsetNs = Math.max(highOffsetNs, offsetNs + moreNs + JUMP_NS);
-      aimAt(offsetNs);
-    }
-  }
-
-  /** Raises the low end by the last skip, or a leader that is behind could pull this clock back. */
-  synchronized void settleSkip() {
-    lowOffsetNs += skippedNs;
-    skippedNs = 0;
+  private void noteStep(long byNs, long atNs) {
+    steppedNs = (atNs - steppedAtNs < STEPS_APART_NS ? steppedNs : 0) + byNs;
+    steppedAtNs = atNs;
   }
 
   /**
@@ -235,10 +272,23 @@ public final class SlewedClock implements ClusterClock {
     lowOffsetNs = lowNs;
     highOffsetNs = highNs;
     disputeNs = 0;
-    skippedNs = 0;
     if (stoppedNs() == 0 || evidenceNs - stopNoticedNs >= 0) {
       compareWithWall();
     }
+  }
+
+  /**
+   * Call this once in each round of probes. A wall clock that has gained without the uptime was
+   * set. A paused virtual machine can look the same, so the other nodes get one round to show it.
+   */
+  public synchronized void excuseWallClock() {
+    long stoppedNs = stoppedNs();
+    if (jumps.hasUptime()
+        && stoppedNs > 2 * Uptime.GRAIN_NS
+        && Math.abs(stoppedNs - stoppedBeforeNs) < Uptime.GRAIN_NS) {
+      compareWithWall();
+    }
+    stoppedBeforeNs = stoppedNs();
   }
 
   /** Widens the error until the next {@link #bound}, for a leader that is this much earlier. */
@@ -249,7 +299,7 @@ public final class SlewedClock implements ClusterClock {
   // These two read the clocks in opposite orders, so that a delay in between looks like no stop.
 
   /** Takes the wall clock's gain so far for no sign of a stop. */
-  synchronized void compareWithWall() {
+  private void compareWithWall() {
     long clusterNs = look() + targetOffsetNs;
     wallAheadNs = wallNs.getAsLong() - clusterNs;
     mayHaveStopped = false;
@@ -275,22 +325,37 @@ public final class SlewedClock implements ClusterClock {
   /** Reads the monotonic clock. That may change the offsets, so read them afterwards. */
   private long look() {
     long atNs = monotonicNs.getAsLong();
-    long seemsNs = Math.max(0, atNs - lookedNs);
-    long stepNs = jumps.jumpedNs(atNs);
-    long jumpedNs = Math.clamp(stepNs, 0, seemsNs);
-    upsets += jumpedNs > 0 || (stepNs < 0 && !set) ? 1 : 0;
-    if (jumpedNs > 0) {
-      offsetThenNs -= jumpedNs;
-      targetOffsetNs -= jumpedNs;
-      lowOffsetNs -= jumpedNs;
-      highOffsetNs -= jumpedNs;
-      sinceNs += jumpedNs;
-      boundedAtNs += jumpedNs;
+    JumpWatch.Shift shift = jumps.look(atNs, targetOffsetNs);
+    if (shift != null) {
+      atNs = monotonicNs.getAsLong();
+      makeUp(shift, atNs);
     }
-    long passedNs = seemsNs - jumpedNs;
-    leapNs += set && passedNs > SHORTEST_LEAP_NS ? passedNs : 0;
+    long passedNs = atNs - lookedNs;
+    if (set && passedNs > SHORTEST_LEAP_NS) {
+      leapBeganNs = leapNs == 0 ? lookedNs : leapBeganNs;
+      leapEndedNs = atNs;
+      leapNs += passedNs;
+    }
     lookedNs = atNs;
     return atNs;
+  }
+
+  /** Takes out of a jump no more than has passed since the last look, or time would go back. */
+  private void makeUp(JumpWatch.Shift shift, long atNs) {
+    long byNs = Math.max(shift.leastNs(), Math.min(0, lookedNs - atNs));
+    upsets++;
+    upsetAtNs = atNs;
+    offsetThenNs += byNs;
+    targetOffsetNs += byNs;
+    lowOffsetNs += shift.leastNs();
+    highOffsetNs += Math.max(byNs, shift.leastNs() + shift.moreNs());
+    if (byNs < 0) {
+      sinceNs -= byNs;
+      boundedAtNs -= byNs;
+      lookedNs -= byNs;
+    } else if (set) {
+      noteStep(byNs, atNs);
+    }
   }
 
   private long offsetAt(long atNs) {

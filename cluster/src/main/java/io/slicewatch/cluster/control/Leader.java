@@ -116,7 +116,7 @@ final class Leader {
       case LogCommand command -> apply(command);
       case ClockMessage.Probe probe -> {
         ClockMessage.Reading reading =
-            keeper.answer(from.node(), probe, context.monotonicNs(), map.members().size());
+            keeper.answer(from.node(), probe, context.monotonicNs(), map);
         if (reading != null) {
           context.send(from, reading);
         }

@@ -31,7 +31,8 @@ record LaneHead(
     int lastPostedRef,
     LastTimes.@Nullable Stored lastTimes,
     Note.@Nullable Delay delays,
-    @Nullable List<Placed> stretches) {
+    @Nullable List<Placed> stretches,
+    long guessedAtNs) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

@@ -64,6 +64,7 @@ final class LaneState implements RecordSink {
   private long greatestNs;
   private long delayedUntilNs;
   private long beganNs;
+  private long guessedAtNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -189,6 +190,11 @@ final class LaneState implements RecordSink {
 
   Receipts receipts() {
     return receipts;
+  }
+
+  /** See {@link Note.Guessed}. */
+  long guessedAtNs() {
+    return guessedAtNs;
   }
 
   /** See {@link Note.Began}. It is 0 for other lanes. */
@@ -382,6 +388,7 @@ final class LaneState implements RecordSink {
       case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
+      case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -483,7 +490,8 @@ final class LaneState implements RecordSink {
         lastPostedRef,
         lastTimes.stored(),
         delays.all(),
-        List.copyOf(stretches));
+        List.copyOf(stretches),
+        guessedAtNs);
   }
 
   private static LaneState of(LaneHead head) {
@@ -496,6 +504,7 @@ final class LaneState implements RecordSink {
     state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
     state.delayedUntilNs = head.delayedUntilNs();
     state.beganNs = head.beganNs();
+    state.guessedAtNs = head.guessedAtNs();
     state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());

@@ -31,7 +31,8 @@ sealed interface Note {
           Delay.class,
           DelayOver.class,
           Silent.class,
-          Rehosted.class);
+          Rehosted.class,
+          Guessed.class);
 
   /**
    * A source's first contact.
@@ -132,6 +133,9 @@ sealed interface Note {
 
   /** For how long, at least, a source that is awaited has not been heard. */
   record Silent(int ref, long forNs) implements Note {}
+
+  /** The last guess of the time that has been dealt with. See {@link TimeDoubts}. */
+  record Guessed(long atNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -435,7 +435,7 @@ public final class PostDesk implements Actor {
   /** Returns how early a past moment may have been, apart from the clock's present error. */
   private long earliestAt(long monotonicNs) {
     long timeNs = clock.nowNs() - (context.monotonicNs() - monotonicNs);
-    return timeNs - clock.steppedSinceNs(monotonicNs);
+    return timeNs - clock.steppedSinceNs(monotonicNs) - clock.unconfirmedAtNs(monotonicNs);
   }
 
   private Report report() {

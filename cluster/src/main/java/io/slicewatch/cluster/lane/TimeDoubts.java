@@ -10,19 +10,19 @@ import io.slicewatch.wire.Protocol;
 import java.util.List;
 
 /**
- * Logs what is doubtful about cluster time itself, before the frontier passes it. Every shard reads
- * every lane, so only the first does.
+ * Logs what is doubtful about cluster time itself. Every shard reads every lane, so only the first
+ * does.
  */
 final class TimeDoubts {
   /** A skew is logged this far ahead, so that a term need not know what the last one logged. */
   private static final long SKEW_AHEAD_NS = 4 * Protocol.MAX_AHEAD_NS;
 
+  /** This long after a guess, every node and emitter has come over to it. */
+  private static final long SETTLED_NS = 10 * Protocol.MAX_AHEAD_NS;
+
   private final NodeServices services;
   private final Draft draft;
   private final SourceGaps gaps;
-
-  /** The last guess of the time that this term has dealt with. */
-  private long guessedAtNs;
 
   private long skewUntilNs;
   private long loggedSkewNs;
@@ -31,7 +31,9 @@ final class TimeDoubts {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;
-    this.guessedAtNs = newLane ? services.clock().guessedAtNs() : 0;
+    if (newLane && services.clock().guessedAtNs() > 0) {
+      draft.note(new Note.Guessed(services.clock().guessedAtNs()));
+    }
   }
 
   /** Call this before each frontier. */
@@ -42,10 +44,13 @@ final class TimeDoubts {
     long nowNs = services.clock().nowNs();
     long commonNs = draft.state().frontier().commonNs();
     long atNs = services.clock().guessedAtNs();
-    if (atNs > guessedAtNs && atNs > commonNs) {
-      coverGuess(map, commonNs, nowNs);
+    if (atNs > draft.state().guessedAtNs()) {
+      // If word of it was slow to come, the gap reaches back, and withdraws what it must.
+      long untilNs = Math.min(nowNs, atNs + SETTLED_NS) + Protocol.MAX_AHEAD_NS;
+      long sureNs = Math.max(commonNs, services.clock().unguessedUntilNs(draft.state().guessedAtNs()));
+ coverGuess(map, Math.min(sureNs, atNs - 1), untilNs);
+      draft.note(new Note.Guessed(atNs));
     }
-    guessedAtNs = atNs;
     long skewNs = services.clock().calendarSkewNs();
     if (CalendarSkew.matters(skewNs)
         && (skewUntilNs < nowNs + SKEW_AHEAD_NS / 2 || Math.abs(skewNs) > loggedSkewNs)) {
@@ -56,16 +61,15 @@ final class TimeDoubts {
   }
 
   /** Time that was lost or gained changes no order, so only rules that measure it are in doubt. */
-  private void coverGuess(ClusterMap map, long commonNs, long nowNs) {
+  private void coverGuess(ClusterMap map, long sureNs, long untilNs) {
     List<String> types =
         services.programs().latest(map).rules().stream()
-            .filter(rule -> rule.untilNs() > commonNs && Dates.isTimeReadBy(rule.written()))
+            .filter(rule -> rule.untilNs() > sureNs && Dates.isTimeReadBy(rule.written()))
             .flatMap(rule -> rule.eventNames().stream())
             .distinct()
             .toList();
     if (!types.isEmpty()) {
-      long untilNs = nowNs + Protocol.MAX_AHEAD_NS;
-      gaps.stretch(Gap.CLUSTER_TIME, types, commonNs + 1, untilNs, Gap.Reason.CLOCK);
+      gaps.stretch(Gap.CLUSTER_TIME, types, sureNs + 1, untilNs, Gap.Reason.CLOCK);
     }
   }
 }

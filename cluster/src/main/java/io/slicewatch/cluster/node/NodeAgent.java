@@ -5,7 +5,6 @@ import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
-import io.slicewatch.cluster.clock.SuspensionWatch;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
@@ -69,7 +68,6 @@ public final class NodeAgent implements Actor {
   private final NodeConfig config;
   private final Member self;
   private final SlewedClock clock;
-  private final SuspensionWatch suspensions;
   private final ClockFollower follower;
   private final EmitterWitnesses witnesses;
   private final ClockMemory memory;
@@ -106,7 +104,6 @@ public final class NodeAgent implements Actor {
     this.config = config;
     this.self = config.self().withBoot(bootId);
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs, context::uptime);
-    this.suspensions = new SuspensionWatch(context, clock);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
     this.memory = new ClockMemory(context, clock, witnesses);
@@ -187,7 +184,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void keepProbingClock() {
-    suspensions.check();
+    clock.excuseWallClock();
     probeClock();
     context.schedule(ClockMessage.probePeriodNs(peers.count()), this::keepProbingClock);
   }
@@ -195,7 +192,7 @@ public final class NodeAgent implements Actor {
   private void probeClock() {
     Leadership leadership = link.leadership();
     if (leadership != null && leadership.node() != self.id()) {
-      link.sendOnce(follower.probe(context.monotonicNs()));
+      link.sendOnce(follower.probe(context.monotonicNs(), memory::vote));
     }
   }
 
@@ -331,6 +328,10 @@ public final class NodeAgent implements Actor {
   }
 
   private void run(ClusterMap next) {
+    ClusterMap before = supervisor.map();
+    if (before == null || !before.changes().equals(next.changes())) {
+      clock.follow(services.programs().latest(next));
+    }
     supervisor.follow(next);
     errands.reached(next.version());
   }

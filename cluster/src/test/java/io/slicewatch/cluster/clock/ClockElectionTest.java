@@ -34,6 +34,20 @@ class ClockElectionTest {
   }
 
   @Test
+  void soDoesOneThatMayHaveStoppedOnlyBriefly() {
+    assertThat(mistakeOf(vote(Basis.RUNNING, -170, 175), vote(Basis.CORRECTED, 0, 8))).isZero();
+  }
+
+  @Test
+  void aWitnessThatBearsOutARunningClockEndsItsDoubt() {
+    ClockElection election = new ClockElection(0, 0);
+    election.count(0, vote(Basis.CORRECTED, 3, 10), 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 5000), 0, 0);
+    assertThat(election.result(List.of(0, 1), 2000 * MS))
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 20 * MS, false));
+  }
+
+  @Test
   void aRunningClockThatIsUnsureIsNotTakenAtOnce() {
     ClockElection election = new ClockElection(0, 0);
     election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0);

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,7 @@ class LeanTest {
     long[] errorsNs = new long[skewsNs.length];
     skewsNs[0] = stepMs * MS;
     for (int second = 1; second < skewsNs.length; second++) {
-      skewsNs[second] = skewsNs[second - 1] + lean.tick(skewsNs[second - 1], second * 1000L * MS);
+      skewsNs[second] = skewsNs[second - 1] + lean.tick(skewsNs[second - 1], 0, second * 1000L * MS);
       errorsNs[second] = lean.errorNs();
       int began = Math.max(0, second - 60);
       assertThat(Math.abs(skewsNs[second] - skewsNs[began])).isLessThanOrEqualTo(errorsNs[began]);
@@ -27,11 +28,30 @@ class LeanTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"61, true", "600, true", "3600, true", "3601, false", "604800, false"})
+  void norDoesTheLongestDurationThatARuleMeasures(int longestS, boolean heals) {
+    Lean lean = new Lean(0);
+    long[] skewsNs = new long[4 * 86_400];
+    long[] errorsNs = new long[skewsNs.length];
+    skewsNs[0] = 500 * MS;
+    for (int second = 1; second < skewsNs.length; second++) {
+      long byNs = lean.tick(skewsNs[second - 1], longestS * 1000L * MS, second * 1000L * MS);
+      skewsNs[second] = skewsNs[second - 1] + byNs;
+      errorsNs[second] = lean.errorNs();
+      int began = Math.max(0, second - longestS);
+      assertThat(skewsNs[began] - skewsNs[second]).isBetween(0L, errorsNs[began]);
+    }
+
+    assertThat(skewsNs[skewsNs.length - 1] <= 50 * MS).isEqualTo(heals);
+    assertThat(lean.errorNs()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 90, 600_000})
   void aSkewThatIsHarmlessOrHopelessIsLeft(int skewMs) {
     Lean lean = new Lean(0);
     for (int second = 1; second < 600; second++) {
-      assertThat(lean.tick(skewMs * MS, second * 1000L * MS)).isZero();
+      assertThat(lean.tick(skewMs * MS, 0, second * 1000L * MS)).isZero();
       assertThat(lean.errorNs()).isZero();
     }
   }

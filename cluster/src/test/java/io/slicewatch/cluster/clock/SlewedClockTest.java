@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.clock;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.slicewatch.cluster.runtime.Uptime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -9,8 +12,13 @@ class SlewedClockTest {
   private static final long MS = 1_000_000;
 
   private long monotonicNs;
+  private long sleptNs;
   private final SlewedClock clock =
-      new SlewedClock(() -> monotonicNs, () -> monotonicNs, () -> null);
+      new SlewedClock(() -> monotonicNs, () -> monotonicNs + sleptNs, this::uptime);
+
+  private Uptime uptime() {
+    return new Uptime("boot", (monotonicNs + sleptNs) / Uptime.GRAIN_NS * Uptime.GRAIN_NS);
+  }
 
   @Test
   void neverGoesBackWhereverItIsAimed() {
@@ -28,10 +36,18 @@ class SlewedClockTest {
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
     follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
-    clock.skipTo(2000 * MS, 0);
-    clock.settleSkip();
+    sleptNs = 1500 * MS;
     follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 0", "3000, 0", "0, 25", "95, 120", "26, 30000", "5000, 800"})
+  void theFirstReadingAfterAStopOrAJumpIsRight(int stopMs, int jumpMs) {
+    clock.aimAt(0);
+    monotonicNs += jumpMs * MS;
+    sleptNs += (stopMs - jumpMs) * MS;
+    assertThat(clock.nowNs()).isEqualTo(stopMs * MS);
   }
 
   @Test

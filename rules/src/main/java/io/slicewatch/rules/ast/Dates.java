@@ -57,7 +57,7 @@ public final class Dates {
     return comparisons;
   }
 
-  private static Dates of(Rule rule) {
+  static Dates of(Rule rule) {
     Dates dates = new Dates();
     dates.findInstants(linesOf(rule));
     return dates;
@@ -129,7 +129,7 @@ public final class Dates {
   }
 
   /** Returns how many times over a value moves when every event's time does. */
-  private int shift(Expr expr) {
+  int shift(Expr expr) {
     return switch (expr) {
       case Expr.Time _ -> 1;
       case Expr.VariableRef variable -> instants.get(variable.index()) ? 1 : 0;

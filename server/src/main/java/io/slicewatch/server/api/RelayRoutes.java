@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.wire.ClockReading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -45,8 +46,8 @@ final class RelayRoutes {
   }
 
   private Answer time() {
-    ClusterClock clock = clock();
-    return cluster.withNodes(Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs())));
+    ClockReading now = clock().reading(0, clock().nowNs());
+    return cluster.withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())));
   }
 
   private Answer relay(Call call) {

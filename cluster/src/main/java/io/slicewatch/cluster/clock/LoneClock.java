@@ -1,0 +1,52 @@
+package io.slicewatch.cluster.clock;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Doubts a clock that ran on only one machine while the others restarted, if their wall clocks have
+ * gained on it. Either they were set, or that machine was paused with all its clocks. Such a node
+ * is not given the time until a second machine proves to have it, or an emitter has told the node.
+ * If neither happens, the time is a guess.
+ */
+final class LoneClock {
+  /** A wall clock starts from a battery's, which counts whole seconds. */
+  private static final long LEAST_GAIN_NS = Duration.ofSeconds(2).toNanos();
+
+  /** Emitters that find no lane go round the nodes a few times in this long. */
+  private static final long WAIT_NS = Duration.ofSeconds(2).toNanos();
+
+  private final SlewedClock clock;
+  private final Map<String, Long> runningAtNsByMachine = new HashMap<>();
+  private final Map<Integer, Long> doubtedAtNsByNode = new HashMap<>();
+
+  LoneClock(SlewedClock clock) {
+    this.clock = clock;
+  }
+
+  /** Notes a node that has the time. */
+  void hearRunning(int node, String machine, long nowNs) {
+    runningAtNsByMachine.put(machine, nowNs);
+    doubtedAtNsByNode.remove(node);
+  }
+
+  /** Returns whether a node that has cast this vote must wait for the time. */
+  boolean holdsBack(int node, ClockVote vote, long timeNs, long nowNs) {
+    if (vote.basis() != ClockVote.Basis.REBOOTED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
+      doubtedAtNsByNode.remove(node);
+      return false;
+    }
+    long sinceNs = doubtedAtNsByNode.computeIfAbsent(node, _ -> nowNs);
+    boolean isBorneOut =
+        runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1;
+    // One guess does for all the nodes that come back together.
+    if (isBorneOut || clock.guessedAtNs() > timeNs - (nowNs - sinceNs) - WAIT_NS) {
+      return false;
+    } else if (nowNs - sinceNs < WAIT_NS) {
+      return true;
+    }
+    clock.noteGuess(timeNs);
+    return false;
+  }
+}
