@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +17,7 @@ import java.util.Random;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**

@@ -47,7 +47,6 @@ final class VirtualHost implements Platform {
   /** How far a time daemon has moved the monotonic clock. */
   long slewedNs;
 
-
   private final long wallErrorNs;
   private final Random random;
   private final PriorityQueue<Due> agenda =

@@ -1,22 +1,20 @@
 package io.slicewatch.simulator;
 
-import static org.assertj.core.api.Assertions.within;
 import static java.util.Objects.requireNonNull;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.node.NodeAgent;
-import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.wire.ClockReading;
-import io.slicewatch.cluster.clock.ClockMessage;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.cluster.lane.Post;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import io.slicewatch.cluster.clock.ClockMessage;
+import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -26,6 +24,7 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.ClockReading;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's monotonic clock jumps ahead, alone or with its machine's other clocks. */
 class ClockJumpsTest {
@@ -155,7 +155,8 @@ class ClockJumpsTest {
     String source =
         IntStream.range(0, 100)
             .mapToObj(number -> "client" + number)
-            .filter(name -> lanes.get(Math.floorMod(Post.hash(name), 3)).primary().node() == node.id())
+            .filter(
+                name -> lanes.get(Math.floorMod(Post.hash(name), 3)).primary().node() == node.id())
             .findFirst()
             .orElseThrow();
     Post post = new Posted(RuleSet.compile(RULES)).event(source, "settle", "settled").numbered(0);
@@ -163,7 +164,8 @@ class ClockJumpsTest {
     jump(node, 400, true);
     long nowNs = node.monotonicNs();
     var submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
-    assertThat(new Operator(cluster).await(PostDesk.address(node.id()), submit, Duration.ofSeconds(5)))
+    assertThat(
+            new Operator(cluster).await(PostDesk.address(node.id()), submit, Duration.ofSeconds(5)))
         .containsInstanceOf(Post.Taken.class);
     run(10_000);
     assertThat(subscriber.violations())
@@ -176,11 +178,14 @@ class ClockJumpsTest {
   void aGapIsLoggedThoughWordOfItIsSlow() {
     long dueNs = orderAndLeave();
     for (long choice = 0; cluster.map().log(0).primary().node() == node(0).id(); choice++) {
-      var _ = new Operator(cluster).await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, choice));
+      var _ =
+          new Operator(cluster).await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, choice));
       run(1000);
     }
-    world.network().setFilter((_, _, message) ->
-        message instanceof ClockMessage.Reading reading && reading.guessedAtNs() > 0);
+    world
+        .network()
+        .setFilter((_, _, message) ->
+            message instanceof ClockMessage.Reading reading && reading.guessedAtNs() > 0);
     jump(node(0), 90, true);
     run(3000);
     world.network().setFilter((_, _, _) -> false);
@@ -197,7 +202,8 @@ class ClockJumpsTest {
     ClusterClock clock = agent.services().clock();
     for (int ms = 0; ms < 3000; ms += 10) {
       ClockReading reading = clock.reading(0, clock.nowNs());
-      assertThat(reading.sentNs()).isCloseTo(world.trueTimeNs(), within(reading.errorNs() + 1_000_000));
+      assertThat(reading.sentNs())
+          .isCloseTo(world.trueTimeNs(), within(reading.errorNs() + 1_000_000));
       run(10);
     }
   }

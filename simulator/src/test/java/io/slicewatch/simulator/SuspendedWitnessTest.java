@@ -1,19 +1,19 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.world.EmitterHost;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.EmitterHost;
+import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -23,7 +23,9 @@ public final class CalendarSkew {
 
   private CalendarSkew() {}
 
-  /** Says what an operator can do about a skew that will not go by itself, and is otherwise empty. */
+  /**
+   * Says what an operator can do about a skew that will not go by itself, and is otherwise empty.
+   */
   public static String remedy(ClusterClock clock) {
     return Lean.mends(clock.calendarSkewNs(), clock.longestDurationNs())
         ? ""

@@ -202,14 +202,16 @@ final class ClockElection {
   private Result narrowedByWitnesses(Counted running) {
     long errorNs =
         witnessed()
-            .filter(other -> Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
+            .filter(other ->
+                Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
             .mapToLong(other -> 2 * other.result().errorNs())
             .reduce(running.result().errorNs(), Math::min);
     return new Result(running.offsetNs(), errorNs, false);
   }
 
   private Stream<Counted> witnessed() {
-    return Stream.of(Basis.CONFIRMED, Basis.CORRECTED).flatMap(basis -> with(basis, votes.values()).stream());
+    return Stream.of(Basis.CONFIRMED, Basis.CORRECTED)
+        .flatMap(basis -> with(basis, votes.values()).stream());
   }
 
   /** A suspended witness may happen to bear out a wall clock that was set back. */

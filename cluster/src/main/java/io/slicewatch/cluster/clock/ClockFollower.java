@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.clock;
 
-import java.util.function.Supplier;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Keeps a node's clock on the leader's. Each round trip proves that the offset is in an interval,

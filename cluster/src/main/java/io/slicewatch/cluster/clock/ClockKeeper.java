@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.clock;
 
-import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
@@ -186,7 +186,8 @@ public final class ClockKeeper {
       upsets = clock.upsets();
       upsetAtNs = nowNs;
       claims.clear();
-      errorNs = Math.max(errorNs, clock.isSet() ? clock.highOffsetNs() - clock.targetOffsetNs() : 0);
+      errorNs =
+          Math.max(errorNs, clock.isSet() ? clock.highOffsetNs() - clock.targetOffsetNs() : 0);
       election = new ClockElection(self, nowNs);
     }
   }

@@ -66,8 +66,8 @@ public final class ClockMemory {
               List<Saved> found = StoredRecords.read(bytes, Saved.class);
               saved = found.isEmpty() ? null : found.getFirst();
               if (saved != null) {
- clock.remember(saved.clusterNs, saved.guessedAtNs);
-}
+                clock.remember(saved.clusterNs, saved.guessedAtNs);
+              }
               done.run();
             });
   }

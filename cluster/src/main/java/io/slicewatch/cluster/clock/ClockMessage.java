@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.clock;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** How each node measures its clock against the leader's, and the leader its own against theirs. */
 public sealed interface ClockMessage extends Message {
@@ -20,7 +20,13 @@ public sealed interface ClockMessage extends Message {
    * @param pushedNs how far a reading has just moved its clock ahead, though that had shown no stop
    * @param vote what a sender that has no time yet takes it to be
    */
-  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs, @Nullable ClockVote vote)
+  record Probe(
+      long bootId,
+      long sentNs,
+      long earliestNs,
+      long leapNs,
+      long pushedNs,
+      @Nullable ClockVote vote)
       implements ClockMessage {}
 
   /**

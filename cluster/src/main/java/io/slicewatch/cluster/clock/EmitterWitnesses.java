@@ -91,7 +91,7 @@ public final class EmitterWitnesses {
                 time.nowNs() + halfTripNs,
                 time.errorNs() + halfTripNs,
                 time.measuredErrorNs() + halfTripNs,
- time.process() == 0);
+                time.process() == 0);
         long process = time.process() == 0 ? askedNs : time.process();
         forgetSpoiled();
         Answer old = answersByProcess.get(process);

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.clock;
 
-import io.slicewatch.wire.ClockReading;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.cluster.runtime.Uptime;
+import io.slicewatch.rules.ast.Durations;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.function.LongSupplier;

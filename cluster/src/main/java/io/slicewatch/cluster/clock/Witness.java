@@ -8,8 +8,8 @@ import io.slicewatch.wire.Protocol;
  * @param errorNs how far that may be from the truth, with an allowance for drift
  * @param measuredErrorNs how exactly the clock was set and read. Drift is left out, since cluster
  *     time has as much of it while the nodes run
- * @param mayHaveSlept whether it would testify after a suspension too, as earlier releases' emitters
- *     do
+ * @param mayHaveSlept whether it would testify after a suspension too, as earlier releases'
+ *     emitters do
  */
 record Witness(long nowNs, long errorNs, long measuredErrorNs, boolean mayHaveSlept) {
   Witness(long nowNs, long errorNs, long measuredErrorNs) {
@@ -27,6 +27,7 @@ record Witness(long nowNs, long errorNs, long measuredErrorNs, boolean mayHaveSl
 
   /** What the same clock says after some more time. */
   Witness after(long elapsedNs) {
-    return new Witness(nowNs + elapsedNs, errorNs + Protocol.driftNs(elapsedNs), measuredErrorNs, mayHaveSlept);
+    return new Witness(
+        nowNs + elapsedNs, errorNs + Protocol.driftNs(elapsedNs), measuredErrorNs, mayHaveSlept);
   }
 }

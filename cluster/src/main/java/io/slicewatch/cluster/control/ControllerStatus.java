@@ -58,7 +58,11 @@ public record ControllerStatus(
   public ControllerStatus withClock(ClusterClock clock) {
     List<Wait> all = new ArrayList<>(waits);
     if (CalendarSkew.matters(clock.calendarSkewNs())) {
-      all.add(new Wait(List.of(), CalendarSkew.describe(clock.calendarSkewNs()), CalendarSkew.remedy(clock)));
+      all.add(
+          new Wait(
+              List.of(),
+              CalendarSkew.describe(clock.calendarSkewNs()),
+              CalendarSkew.remedy(clock)));
     }
     return new ControllerStatus(leader, term, all, nodes, moves, clock.errorNs());
   }

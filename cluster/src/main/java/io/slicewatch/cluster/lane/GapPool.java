@@ -81,7 +81,9 @@ final class GapPool {
               joined.fromNs,
               kind.reason);
       long placeNs = Math.max(joined.fromNs, kind.frontierNs + 1);
-      draft.gap(new GapNotice.Stretch(placeNs, gap, joined.untilNs, joined.lostEvents).during(kind.openGapId));
+      draft.gap(
+          new GapNotice.Stretch(placeNs, gap, joined.untilNs, joined.lostEvents)
+              .during(kind.openGapId));
     });
     pending.clear();
   }

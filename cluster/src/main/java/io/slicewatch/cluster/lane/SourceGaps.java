@@ -176,7 +176,9 @@ final class SourceGaps {
       pool.add(told, untilNs, 0);
     } else {
       Gap gap = new Gap(newId(), told.source(), told.types(), told.fromNs(), told.reason());
-      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(gap.fromNs(), untilNs)).during(told.id()));
+      draft.gap(
+          new GapNotice.Stretch(placeOf(gap), gap, Math.max(gap.fromNs(), untilNs))
+              .during(told.id()));
     }
   }
 

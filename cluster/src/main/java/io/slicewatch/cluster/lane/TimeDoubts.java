@@ -47,8 +47,9 @@ final class TimeDoubts {
     if (atNs > draft.state().guessedAtNs()) {
       // If word of it was slow to come, the gap reaches back, and withdraws what it must.
       long untilNs = Math.min(nowNs, atNs + SETTLED_NS) + Protocol.MAX_AHEAD_NS;
-      long sureNs = Math.max(commonNs, services.clock().unguessedUntilNs(draft.state().guessedAtNs()));
- coverGuess(map, Math.min(sureNs, atNs - 1), untilNs);
+      long sureNs =
+          Math.max(commonNs, services.clock().unguessedUntilNs(draft.state().guessedAtNs()));
+      coverGuess(map, Math.min(sureNs, atNs - 1), untilNs);
       draft.note(new Note.Guessed(atNs));
     }
     long skewNs = services.clock().calendarSkewNs();

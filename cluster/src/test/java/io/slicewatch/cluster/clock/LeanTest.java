@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.clock;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeanTest {
@@ -17,7 +17,8 @@ class LeanTest {
     long[] errorsNs = new long[skewsNs.length];
     skewsNs[0] = stepMs * MS;
     for (int second = 1; second < skewsNs.length; second++) {
-      skewsNs[second] = skewsNs[second - 1] + lean.tick(skewsNs[second - 1], 0, second * 1000L * MS);
+      skewsNs[second] =
+          skewsNs[second - 1] + lean.tick(skewsNs[second - 1], 0, second * 1000L * MS);
       errorsNs[second] = lean.errorNs();
       int began = Math.max(0, second - 60);
       assertThat(Math.abs(skewsNs[second] - skewsNs[began])).isLessThanOrEqualTo(errorsNs[began]);

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.clock;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.slicewatch.cluster.runtime.Uptime;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.runtime.Uptime;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlewedClockTest {
   private static final long MS = 1_000_000;

@@ -22,7 +22,8 @@ public final class UnslewedClock {
   private static volatile @Nullable UnslewedClock linked;
 
   static {
-    if (Runtime.version().feature() >= FIRST_JAVA && System.getProperty("os.name", "").equals("Linux")) {
+    if (Runtime.version().feature() >= FIRST_JAVA
+        && System.getProperty("os.name", "").equals("Linux")) {
       // Linking takes a tenth of a second, for which no sender should stand still.
       Thread linking = new Thread(UnslewedClock::link, "slicewatch-link");
       linking.setDaemon(true);
@@ -67,17 +68,32 @@ public final class UnslewedClock {
       Object arguments = Array.newInstance(type("MemoryLayout"), 2);
       Array.set(arguments, 0, type("ValueLayout").getField("JAVA_INT").get(null));
       Array.set(arguments, 1, layout);
-      Object signature = type("FunctionDescriptor").getMethod("ofVoid", arguments.getClass()).invoke(null, arguments);
+      Object signature =
+          type("FunctionDescriptor")
+              .getMethod("ofVoid", arguments.getClass())
+              .invoke(null, arguments);
       Object linker = type("Linker").getMethod("nativeLinker").invoke(null);
       Object lookup = call(type("Linker"), linker, "defaultLookup");
-      Optional<?> symbol = (Optional<?>) type("SymbolLookup").getMethod("find", String.class).invoke(lookup, "clock_gettime");
+      Optional<?> symbol =
+          (Optional<?>)
+              type("SymbolLookup").getMethod("find", String.class).invoke(lookup, "clock_gettime");
       Object options = Array.newInstance(type("Linker$Option"), 0);
-      MethodHandle call = (MethodHandle) type("Linker")
-          .getMethod("downcallHandle", type("MemorySegment"), type("FunctionDescriptor"), options.getClass())
-          .invoke(linker, symbol.orElseThrow(), signature, options);
-      ByteBuffer timespec = ByteBuffer.allocateDirect(TIMESPEC_BYTES).order(ByteOrder.nativeOrder());
-      Object segment = type("MemorySegment").getMethod("ofBuffer", Buffer.class).invoke(null, timespec);
-      linked = new UnslewedClock(MethodHandles.insertArguments(call, 0, CLOCK_MONOTONIC_RAW, segment), timespec);
+      MethodHandle call =
+          (MethodHandle)
+              type("Linker")
+                  .getMethod(
+                      "downcallHandle",
+                      type("MemorySegment"),
+                      type("FunctionDescriptor"),
+                      options.getClass())
+                  .invoke(linker, symbol.orElseThrow(), signature, options);
+      ByteBuffer timespec =
+          ByteBuffer.allocateDirect(TIMESPEC_BYTES).order(ByteOrder.nativeOrder());
+      Object segment =
+          type("MemorySegment").getMethod("ofBuffer", Buffer.class).invoke(null, timespec);
+      linked =
+          new UnslewedClock(
+              MethodHandles.insertArguments(call, 0, CLOCK_MONOTONIC_RAW, segment), timespec);
     } catch (ReflectiveOperationException | RuntimeException unavailable) {
       linked = null;
     }
@@ -87,7 +103,8 @@ public final class UnslewedClock {
     return Class.forName("java.lang.foreign." + name);
   }
 
-  private static Object call(Class<?> type, Object target, String method) throws ReflectiveOperationException {
+  private static Object call(Class<?> type, Object target, String method)
+      throws ReflectiveOperationException {
     return type.getMethod(method).invoke(target);
   }
 

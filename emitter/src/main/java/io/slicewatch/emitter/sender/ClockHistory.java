@@ -1,10 +1,10 @@
 package io.slicewatch.emitter.sender;
 
-import java.util.function.LongSupplier;
 import static io.slicewatch.wire.Protocol.driftNs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Readings of the cluster's clock, from which any moment on the host's monotonic clock gets an

@@ -118,12 +118,15 @@ public final class SourceClock {
     if (afterNs < nowNs) {
       return Math.max(nowNs, aheadNs.get());
     }
-    return raise(aheadNs, afterNs == tag ? liftedBy(tag, nowNs) : timeAfter(afterNs, isLifted() ? LIFTED : OWN));
+    return raise(
+        aheadNs,
+        afterNs == tag ? liftedBy(tag, nowNs) : timeAfter(afterNs, isLifted() ? LIFTED : OWN));
   }
 
   /** Returns the time of an event whose tag is not behind the time at which it happened. */
   long liftedBy(long tag, long happenedNs) {
-    boolean isExactly = tag - happenedNs > FAR_AHEAD_NS && maySignAhead(tag - happenedNs, happenedNs);
+    boolean isExactly =
+        tag - happenedNs > FAR_AHEAD_NS && maySignAhead(tag - happenedNs, happenedNs);
     long timeNs = isExactly ? tag + 1 : timeAfter(tag, LIFTED);
     raise(liftedNs, timeNs);
     return timeNs;

@@ -60,7 +60,8 @@ public sealed interface GapNotice {
    *     They are never logged
    * @param openGapId the gap that its sources had open when they told of it, or 0
    */
-  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId)
+  record Stretch(
+      long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId)
       implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;

@@ -349,11 +349,12 @@ final class Timeline {
     Gap gap = stretch.gap();
     boolean isNamed = !gap.source().equals(Gap.SEVERAL_SOURCES);
     return open.values().stream()
-            .map(entry -> entry.stretch.gap())
-            .anyMatch(silence ->
-                (silence.id() == stretch.openGapId() || (isNamed && silence.source().equals(gap.source())))
-                    && silence.fromNs() <= gap.fromNs()
-                    && silence.types().containsAll(gap.types()));
+        .map(entry -> entry.stretch.gap())
+        .anyMatch(silence ->
+            (silence.id() == stretch.openGapId()
+                    || (isNamed && silence.source().equals(gap.source())))
+                && silence.fromNs() <= gap.fromNs()
+                && silence.types().containsAll(gap.types()));
   }
 
   /** Returns the first few gaps that allow a cause, closed ones first. */

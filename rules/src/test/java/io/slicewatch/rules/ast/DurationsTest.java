@@ -19,7 +19,9 @@ class DurationsTest {
         "0 | " + ENTERS + "n * 1ms -> s } state s { at v fail \"x\" -> done }",
         "0 | state start { on a if floor(time / 1s) > n fail \"x\" }",
         "30 | expect a followed by b within 30s",
-        "210 | " + ENTERS + "1 -> s } state s { after 30s fail \"x\" -> t } state t { after 3m -> done }",
+        "210 | "
+            + ENTERS
+            + "1 -> s } state s { after 30s fail \"x\" -> t } state t { after 3m -> done }",
         "5 | " + ENTERS + "time + 5s -> s } state s { at v fail \"x\" -> done }",
         "600 | " + ENTERS + "time -> s } state s { on b if v != 0 and time - v > 10m fail \"x\" }"
       })
@@ -28,7 +30,8 @@ class DurationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expect a at most 5 times in any 10s", "expect b only after a within 10s"})
+  @ValueSource(
+      strings = {"expect a at most 5 times in any 10s", "expect b only after a within 10s"})
   void aFormMeasuresNoMoreThanAFewOfItsWindows(String body) {
     assertThat(longest(body)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(30));
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.wire.ClockReading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
