@@ -1,6 +1,6 @@
 # N174: the upgrade from 0.1.0 reports the last violations again as suspects
 
-State: open
+State: fixed
 
 **Found by** a model that tested the fix of [N24](N24-upgrade-changes-a-meaning.md) on real nodes. It is a regression of that fix.
 
@@ -8,8 +8,11 @@ State: open
 
 **Cause.** The new release replays from that checkpoint, and `Caveats` makes suspects of those steps. They have other IDs than the stored violations.
 
-**What was tried, on paper.** The claims of [V23](V23-violation-or-suspect-by-chance.md) do not serve: the first verdict makes them, and 0.1.0 made none. A suspect's ID is a hash of its violation's, so the log cannot work that out from it.
-There are two other ways, and no time was left to test either. The suspect could carry its violation's ID to the log, through `VerdictSink`. Or the log could also index the suspect's ID of each violation that it reads back,
-which doubles that work at every failover.
+**Fix.** When the verdict log reads stored batches back into its index, each violation also takes the ID of its suspect. A replay always meets 0.1.0's verdicts that way, since the upgrade restarts the log's primary. It also covers a step
+that 0.1.0 reported and that is now a race's suspect. The claims of [V23](V23-violation-or-suspect-by-chance.md) did not serve: the first verdict makes them, and 0.1.0 made none.
 
-**Left.** All of it. `VerdictAppenderTest.aViolationOfAnEarlierReleaseIsNotFollowedByItsSuspect` is the known bug.
+**Test.** `VerdictAppenderTest.aViolationOfAnEarlierReleaseIsNotFollowedByItsSuspect`, which failed before. The script passes on real nodes.
+
+**Cost.** After a failover, each violation that is read back costs a hash and a second entry of the index. No format changed.
+
+**Left.** Nothing.

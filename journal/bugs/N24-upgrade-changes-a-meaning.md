@@ -1,6 +1,6 @@
 # N24: the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that compared a cluster's verdicts across an upgrade with the `check` of both releases.
 
@@ -25,21 +25,17 @@ search, every violation that is left of this form has a failure of its own under
 is kept, and a key with no `for` is never again watched for timeouts. `oneLineRulesOfTheFirstReleaseKeepTheirInstancesAndVersions` failed, rightly. That test and the reproduction cannot both
 pass: the stored instance is the same with and without a hidden hold, and one demands the timeout that the other forbids.
 
-On real nodes the reproduction therefore still fails: of 887 verdicts, 5 timeouts were in neither `check`, and it also counts the 26 suspects. With the sentence as its oracle it passes, and twins agreed. A model that reviewed that oracle found it
-loose: it demands only what both releases give, lets any earlier failure pay for a violation, and does not check suspects. It has not been tightened.
+**The silence.** A hidden round that times out with no further trigger had no verdict, and one that met a trigger shifted the key's next round. The rule reported no gap. Now each shard reports one `inconclusive` with no binding, at its own cut,
+for each form whose machine differs from that of 0.1.0. That includes the forms in which one event plays two parts. An earlier attempt wanted the shards to agree on one verdict, which nothing needs.
 
-**Tests.** `OldDataFoldersTest.anOutcomeOfARoundThatTheFirstReleaseMayHaveOverlookedIsNoViolation` and `anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen`. They replace the test that was
+On real nodes the first reproduction still fails, since it counts lawful suspects. A model found the second one's oracle loose, and it now demands all of this: a verdict at each failure's step, or the notice; equal lists from a key's first
+round that both meanings share; that a violation which `check` lacks is its key's first since the cut, and has an unreported failure of its own; that suspects are second outcomes within one `within` of the cut; and that no step is both.
+It passes. Of 869 verdicts, 10 were suspects and 5 shifted timeouts, and 20 failures had only the notice.
+
+**Tests.** `OldDataFoldersTest.anOutcomeOfARoundThatTheFirstReleaseMayHaveOverlookedIsNoViolation` and `anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen`. `aRuleSaysThatAnOverlookedRoundMayHaveTimedOut` failed without the notice. The first two replace the test that was
 expected to fail, which demanded a verdict for a round that keeps the sentence. `StoredForms` now demands a suspect for the two such forms of 0.1.0, whose rounds last a century.
 
 **Cost.** For one `within` after the upgrade, a true second outcome of an old instance is a suspect. A snapshot's head may have one more number.
 
-**Left.** The reviewer found the first three in a run on real nodes that the loose oracle passed.
-
-- A hidden round that times out with no further trigger gets no verdict, and the rule reports no gap. That can be after the upgrade: a hold 2.8 s before it timed out 2.2 s after it.
-- A hidden round shifts the key's next one. A key that timed out at -0.2 s and at 6.1 s had one verdict, at 2.2 s, though its second round began after the upgrade.
-- What 0.1.0 judged since its checkpoint is judged again, and 18 of its stored violations got a suspect too. That is [N174](N174-upgrade-repeats-violations-as-suspects.md).
-- In forms where one event plays two parts, an instance that 0.1.0 left in the wrong state fails as it would have there.
-- A cluster that baf7057 upgraded has no record of the cut.
-
-The stored instance cannot tell which keys have a hidden round. One `inconclusive` with no binding for each such rule would end the silence. It was not built: each shard has a cut of its own, they would
-have to agree on one verdict, and no tester was left to try it. `OldDataFoldersTest.aRuleSaysThatAnOverlookedRoundMayHaveTimedOut` demands it, and is expected to fail. The last two rows have no test.
+**Left.** Only what no design can know. `hold capture` and `hold capture hold` leave the same stored instance, and the log before the checkpoint is gone. So the missed failure cannot be given its binding, and a suspect for every such
+instance would blame each settled hold. A cluster that baf7057 upgraded has no record of the cut, and gets no notice.

@@ -39,13 +39,13 @@ out now lingers too, if the edit changed its lines. With `--fresh` there is no p
 
 **Tests.** `RuleEditsTest`, from `aTotalThatIsNeverReset...` to `aRoundThatOwesNothing...`, and `EditsKeepTheirPromiseTest` ([S5](S5-loosened-oracles.md)).
 
-**Cost.** After a limit is raised by a change, each key that passes the old one may get one suspect. After that suspect its total starts from the edit, behind the `past` gap. A busy key that keeps
-the old limit of a total keeps the old version running. A failing line that only reads, such as an audit of the total, does not end a lingering instance, and may give more suspects.
+A lingering instance at first ended with its first suspect, so the key's next failures had no verdict. It now goes on, in states of its own ([N171](N171-edit-shifts-a-keys-rounds.md)). Two cases of `RuleEditsTest` demanded a single suspect where
+two steps break both texts. They now demand the exact steps.
 
-**Left.** In three cases a step breaks both texts, and only the rule's `past` gap, which names no binding, tells of it. Each has a case in `EditsKeepTheirPromiseTest` that is expected to fail.
+**Cost.** After a limit is raised by a change, a key that was live gets a suspect at each step over the old one, until the new text is in step. For a total that is never reset that is for ever, unless the change is `--fresh`.
 
-| Case | Test |
-|---|---|
-| The key has no instance at the edit | `soIsAKeyThatHadNoInstance` |
-| A lingering instance ends with its first suspect, so the key's next failures may get no verdict | `eachFailureOfALiveInstanceHasAVerdictOfItsOwn` |
-| The old instance has ended, and the new text is out of step: [N171](N171-edit-shifts-a-keys-rounds.md) | `aKeyIsStillToldOfOnceItsOldInstanceHasEnded` |
+**Left.** A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
+
+No design can know which keys those are. Take a limit of 2 in any 5 s that becomes 5 in all. One key had three events last year, and another none. Nothing stored differs. Three events now break both texts for the first, and keep the new
+text for the second. The only way to tell of the first is to have the old text judge every key, for as long as the new text remembers, which here is for ever. That was measured on the test's 2,222 edits. Of 8,053 steps
+that break both texts it would add the 16 that are missed, and also up to 3,122 suspects of steps that keep the new text. A raised limit would never take effect, so the past stays a gap, as it is for a new rule.

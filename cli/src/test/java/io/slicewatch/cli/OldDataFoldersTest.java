@@ -5,7 +5,6 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -203,7 +202,6 @@ class OldDataFoldersTest {
    * the rule has to say that it may have missed a failure.
    */
   @Test
-  @KnownBug("N24")
   void aRuleSaysThatAnOverlookedRoundMayHaveTimedOut() throws IOException {
     try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);

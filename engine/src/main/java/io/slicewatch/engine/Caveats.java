@@ -4,6 +4,7 @@ import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public final class Caveats implements VerdictSink {
   private static final String UNSEEN_ROUND =
       "upgrade: release 0.1.0 ignored a trigger after the first outcome, so this event may be the"
           + " outcome of a new round";
+  private static final String MISREAD =
+      "upgrade: release 0.1.0 ignored some events that this form now heeds. A key that had one just"
+          + " before this time may fail with no verdict, or with a later one";
   private static final String LINGERED =
       "edit: this breaks the old text, and the new one has not seen the key's earlier events";
 
@@ -40,6 +44,33 @@ public final class Caveats implements VerdictSink {
     return sink.isOverflowing();
   }
 
+  /**
+   * Call this as a rule's cut moves on from where it is. No instance tells whether 0.1.0
+   * misread its key, so the rule as a whole reports that. Each shard has a cut of its own.
+   */
+  public void beforeAdvance(RuleVersion rule, long timeNs) {
+    long cutNs = engine.firstReleaseCutNs();
+    if (cutNs != Engine.BEGINNING
+        && engine.cutNs(rule.index()) <= cutNs
+        && cutNs < timeNs
+        && rule.fromNs() <= cutNs
+        && cutNs < rule.untilNs()
+        && FirstRelease.mayHaveMisread(rule)) {
+      sink.accept(
+          new Verdict(
+              Verdicts.id(Binding.EMPTY, rule, cutNs + 1, 0),
+              Verdict.Kind.INCONCLUSIVE,
+              Verdicts.rule(engine.program(), rule, cutNs),
+              Map.of(),
+              cutNs + 1,
+              cutNs + 1,
+              "failures may be missing",
+              List.of(),
+              MISREAD,
+              List.of()));
+    }
+  }
+
   private @Nullable String doubt(Verdict violation) {
     if (violation.evidence().getLast().to().equals(FirstRelease.PERHAPS_OVER)
         && isOf(violation, rule -> rule.rule().isCountingForm())) {
@@ -51,19 +82,10 @@ public final class Caveats implements VerdictSink {
   }
 
   private static boolean lingered(RuleVersion rule, Verdict violation) {
-    List<Evidence> steps = violation.evidence();
-    if (violation.timeNs() >= rule.untilNs()) {
-      return false;
-    }
-    for (int i = 0; i < steps.size(); i++) {
-      Evidence step = steps.get(i);
-      long timeNs = i == steps.size() - 1 ? violation.timeNs() : step.timeNs();
-      String event = step instanceof Evidence.Event on ? on.event() : Handover.TIMER;
-      if (rule.lingers(timeNs, step.from(), event)) {
-        return true;
-      }
-    }
-    return false;
+    Evidence step = violation.evidence().getLast();
+    String event = step instanceof Evidence.Event on ? on.event() : Handover.TIMER;
+    return violation.timeNs() < rule.untilNs()
+        && rule.lingers(violation.timeNs(), step.from(), event);
   }
 
   /** A round that is older than its deadline has failed unreported, so the violation is true. */

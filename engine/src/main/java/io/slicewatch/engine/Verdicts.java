@@ -160,7 +160,7 @@ public final class Verdicts {
   public static Evidence.Deadline evidence(
       RuleVersion rule, long deadlineNs, int state, int target) {
     List<String> expected = new ArrayList<>();
-    for (Transition line : rule.written().states().get(state).on()) {
+    for (Transition line : rule.written().states().get(rule.writtenState(state)).on()) {
       if (line.target() != Line.STAY && line.failure() == null) {
         for (Trigger trigger : line.triggers()) {
           if (!expected.contains(trigger.event())) {

@@ -95,6 +95,7 @@ class EditsKeepTheirPromiseTest {
   /** What the engine said of an edit, and what each text says alone. */
   private record Edit(
       String story,
+      boolean hasParents,
       long timeNs,
       List<Verdict> verdicts,
       List<Finding> ofOld,
@@ -122,40 +123,22 @@ class EditsKeepTheirPromiseTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void ofRulesThatKeepAKeyBusy(int seed) {
-    List<Edit> edits = busyEdits(seed).toList();
-    edits.forEach(EditsKeepTheirPromiseTest::check);
-    edits.forEach(EditsKeepTheirPromiseTest::assertNoFailureCountsTwice);
-  }
-
-  @Test
-  @KnownBug("N140")
-  void noFailureOfARandomRuleCountsTwice() {
-    IntStream.range(0, SEEDS)
-        .boxed()
-        .flatMap(EditsKeepTheirPromiseTest::randomEdits)
-        .forEach(EditsKeepTheirPromiseTest::assertNoFailureCountsTwice);
-  }
-
-  @Test
-  @KnownBug("N171")
-  void aKeyIsStillToldOfOnceItsOldInstanceHasEnded() {
-    allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.ENDED_SINCE_THE_EDIT));
+    busyEdits(seed).forEach(EditsKeepTheirPromiseTest::check);
   }
 
   @Test
   @KnownBug("V37")
-  void soIsAKeyThatHadNoInstance() {
+  void aKeyThatHadNoInstanceIsToldOfToo() {
     allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
   }
 
   @Test
-  @KnownBug("V37")
-  void eachFailureOfALiveInstanceHasAVerdictOfItsOwn() {
-    allBusyEdits()
-        .forEach(edit ->
-            assertThat(unmatched(edit.failuresOfBoth(Instance.LIVE_SINCE_THE_EDIT), edit.alerts()))
-                .as(edit.story)
-                .isEmpty());
+  @KnownBug("N171")
+  void soIsAKeyWhoseOldInstanceEndedInAStateThatChildrenShare() {
+    IntStream.range(0, SEEDS)
+        .boxed()
+        .flatMap(EditsKeepTheirPromiseTest::randomEdits)
+        .forEach(EditsKeepTheirPromiseTest::assertEachIsTold);
   }
 
   private static Stream<Edit> randomEdits(int seed) {
@@ -235,7 +218,7 @@ class EditsKeepTheirPromiseTest {
     }
     String story = "%s%nat %d becomes%n%s".formatted(given.text, editNs, edit);
     List<Failure> ofBoth = failuresOfBoth(given, edited.rules().getFirst(), editNs);
-    return Optional.of(new Edit(story, editNs, verdicts, ofOld, ofNew, ofBoth));
+    return Optional.of(new Edit(story, old.levels().length > 1, editNs, verdicts, ofOld, ofNew, ofBoth));
   }
 
   private static void check(Edit edit) {
@@ -244,7 +227,25 @@ class EditsKeepTheirPromiseTest {
     assertThat(unmatched(left, edit.ofNew))
         .as("violations with no failure of their own, of %s", edit.story)
         .isEmpty();
+    assertNoFailureCountsTwice(edit);
     assertFirstIsTold(edit, Instance.LIVE_SINCE_THE_EDIT);
+    if (!edit.hasParents) {
+      assertEachIsTold(edit);
+    }
+    assertThat(edit.told(v -> v.rule().oldText() && (v.isViolation() || v.suspect())))
+        .as("verdicts of the old text for steps that keep it, of %s", edit.story)
+        .allMatch(each -> hasStep(edit.ofOld, each));
+  }
+
+  /** A key that had an instance at the edit has a verdict for each step that breaks both texts. */
+  private static void assertEachIsTold(Edit edit) {
+    List<Finding> alerts = edit.alerts();
+    for (Instance had : List.of(Instance.LIVE_SINCE_THE_EDIT, Instance.ENDED_SINCE_THE_EDIT)) {
+      assertThat(unmatched(edit.failuresOfBoth(had), alerts)).as(edit.story).isEmpty();
+      assertThat(edit.failuresOfBoth(had))
+          .as("steps that break both texts and have no verdict, of %s", edit.story)
+          .allMatch(each -> hasStep(alerts, each));
+    }
   }
 
   /** Both texts may report one step. But a failure that either has reported pays for no other. */

@@ -5,6 +5,7 @@ import io.slicewatch.reference.RandomTraces;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,6 +60,16 @@ public final class RandomCase {
   public static IntStream seeds(int usually) {
     int first = Integer.getInteger("firstSeed", 0);
     return IntStream.range(first, first + Integer.getInteger("seeds", usually));
+  }
+
+  /** The program, with its first rule replaced at a time by a text whose past is a gap. */
+  public Program replacedAt(long timeNs) {
+    RuleSet edited = RuleSet.compile(writer.declarations() + writer.rule("r0"));
+    return Program.of(
+        List.of(
+            AppliedRules.always(rules),
+            new AppliedRules(edited, timeNs, edited.events().keySet())),
+        program.seed());
   }
 
   /** The time of some event. */

@@ -1,7 +1,7 @@
 package io.slicewatch.reference;
 
 import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Handover.Fate;
+import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -28,18 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Interpreter {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  /** The last two tell whether it lingered at its last arrow, and at its last set since. */
-  private record Instance(
-      int state,
-      List<Object> variables,
-      long deadlineNs,
-      boolean overflowed,
-      boolean enteredLingering,
-      boolean setLingering) {
-    Instance(int state, List<Object> variables, long deadlineNs, boolean overflowed) {
-      this(state, variables, deadlineNs, overflowed, false, false);
-    }
-  }
+  private record Instance(int state, List<Object> variables, long deadlineNs, boolean overflowed) {}
 
   /** What a step leaves, which is nothing after {@code done}, and whether a copy is kept. */
   private record Step(@Nullable Instance result, boolean keepsCopy) {}
@@ -53,6 +42,7 @@ public final class Interpreter {
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
   private final TreeMap<Long, Handover> handovers = new TreeMap<>();
   private @Nullable Map<String, String> slice;
+  private @Nullable Rule replaced;
 
   public Interpreter(Rule rule) {
     this(rule, new HashSet<>());
@@ -100,6 +90,7 @@ public final class Interpreter {
     copy.adjustments.putAll(adjustments);
     copy.handovers.putAll(handovers);
     copy.slice = slice;
+    copy.replaced = replaced;
     return copy;
   }
 
@@ -225,7 +216,11 @@ public final class Interpreter {
    * @param hasPast whether that text has missed events
    */
   public void replaceFrom(long timeNs, Rule next, boolean hasPast) {
-    Handover.add(handovers, timeNs, textAt(timeNs), next, hasPast);
+    replaced = replaced == null ? textAt(timeNs) : replaced;
+    if (handovers.isEmpty()) {
+      adjustments.put(timeNs, Lingering.addTo(replaced, next));
+    }
+    Handover.add(handovers, timeNs, replaced, next, hasPast);
   }
 
   /** Those of the findings that are failures of a lingering instance, and so only suspects. */
@@ -323,12 +318,7 @@ public final class Interpreter {
   /** What is left of a line once the rule has been replaced. */
   private Transition asTaken(Transition line, @Nullable Trigger trigger, int state, long timeNs) {
     Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
-    Fate fate = handover == null ? Fate.AS_WRITTEN : handover.getValue().fate(state, line, trigger);
-    if (fate == Fate.AS_WRITTEN) {
-      return line;
-    }
-    List<Expr> failure = fate == Fate.ENDS_SILENTLY ? null : line.failure();
-    return new Transition(line.triggers(), null, List.of(), failure, Transition.DONE, line.place());
+    return handover == null ? line : handover.getValue().asTaken(state, line, trigger);
   }
 
   private boolean lingers(Instance instance, @Nullable Trigger trigger, long timeNs) {
@@ -354,26 +344,17 @@ public final class Interpreter {
           case Transition.STAY ->
               line.assignments().isEmpty()
                   ? new Step(old, false)
-                  : new Step(
-                      new Instance(
-                          old.state,
-                          variables,
-                          old.deadlineNs,
-                          false,
-                          old.enteredLingering,
-                          lingers),
-                      true);
+                  : new Step(new Instance(old.state, variables, old.deadlineNs, false), true);
           default -> {
             long deadlineNs = deadlineNs(line, variables, before.timeNs());
-            yield new Step(
-                new Instance(line.target(), variables, deadlineNs, false, lingers, false), true);
+            yield new Step(new Instance(line.target(), variables, deadlineNs, false), true);
           }
         };
     List<Expr> failure = line.failure();
     if (failure != null) {
       String message = failure.stream().map(before::text).collect(Collectors.joining());
       findings.add(new Finding(true, rule.name(), binding, before.timeNs(), message));
-      if (lingers || old.enteredLingering || old.setLingering) {
+      if (lingers) {
         suspects.add(findings.getLast());
       }
     }
@@ -381,7 +362,7 @@ public final class Interpreter {
   }
 
   private long deadlineNs(Transition entering, List<Object> variables, long entryNs) {
-    State state = rule.states().get(entering.target());
+    State state = textAt(entryNs).states().get(entering.target());
     return switch (state.deadline()) {
       case null -> NO_DEADLINE;
       case Deadline.After after -> later(entryNs, after.durationNs());

@@ -5,6 +5,7 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Transition.Assignment;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,28 +20,22 @@ import org.jspecify.annotations.Nullable;
  * keep that text alive. They are the steps that start a new round, and only where the new text then
  * watches the key and the old one cannot get it back.
  *
- * <p>If the new text has missed events of the key that may still matter, the instance <em>lingers
- * </em> instead. Its failures are then suspects, since the new text may or may not be broken too,
- * and it ends with the first on an event that the new text takes up.
+ * <p>If the new text has missed events of the key that may still matter, the instance {@linkplain
+ * Lingering lingers} instead, also past its own end, until a step after which they cannot. Its
+ * failures are then suspects, since the new text may or may not be broken too.
  */
 public final class Handover {
   /** Stands for a timer where an event's name is asked for. */
   public static final String TIMER = "";
-
-  /** What becomes of a line. */
-  public enum Fate {
-    AS_WRITTEN,
-    /** It reports its failure, if it has one, and ends the instance. */
-    ENDS,
-    /** It ends the instance and reports nothing, since the new text judges its event. */
-    ENDS_SILENTLY
-  }
 
   private record Step(String state, String event) {}
 
   private final Rule old;
   private final Rule next;
   private final boolean hasPast;
+
+  /** Whether the new text has missed events, and they have left its window since. */
+  private final boolean hasCaughtUp;
 
   /** A child that was forgotten in one of these would be copied from its parent again. */
   private final BitSet childStates = new BitSet();
@@ -58,19 +53,20 @@ public final class Handover {
   public static void add(
       NavigableMap<Long, Handover> all, long fromNs, Rule old, Rule next, boolean hasPast) {
     all.tailMap(fromNs, true).clear();
-    all.put(fromNs, new Handover(old, next, hasPast));
+    all.put(fromNs, new Handover(old, next, hasPast, false));
     if (hasPast
         && next.isCountingForm()
         && next.states().getLast().deadline() instanceof Deadline.After window
         && fromNs + window.durationNs() > fromNs) {
-      all.put(fromNs + window.durationNs(), new Handover(old, next, false));
+      all.put(fromNs + window.durationNs(), new Handover(old, next, false, true));
     }
   }
 
-  private Handover(Rule old, Rule next, boolean hasPast) {
+  private Handover(Rule old, Rule next, boolean hasPast, boolean hasCaughtUp) {
     this.old = old;
     this.next = next;
     this.hasPast = hasPast;
+    this.hasCaughtUp = hasCaughtUp;
     List<Integer> deeper = new ArrayList<>();
     for (int level = 1; level < old.levels().length; level++) {
       deeper.add(old.levels()[level]);
@@ -87,25 +83,107 @@ public final class Handover {
     }
   }
 
-  /** What becomes of a line of a state that an event takes, or with no trigger a timer. */
-  public Fate fate(int state, Transition line, @Nullable Trigger trigger) {
-    if (startsRound(state, line, trigger) && !lingersAt(state, line, trigger)) {
-      return isLeftToNewText(state, line) ? Fate.ENDS_SILENTLY : Fate.ENDS;
+  /**
+   * What becomes of a line that an event takes, or with no trigger a timer. Only its effects
+   * change.
+   *
+   * @param state one of the text's own, or one of {@link Lingering}
+   */
+  public Transition asTaken(int state, Transition line, @Nullable Trigger trigger) {
+    int own = state % old.states().size();
+    boolean lingers = own != state;
+    boolean rests = state == Lingering.resting(old);
+    boolean isOutermost = (rests || !childStates.get(own)) && reachesOutermost(trigger);
+    if (rests && (trigger == null || !isOutermost)) {
+      // A key that rests gets no children.
+      return keepsCopy(line) ? ending(line, true) : line;
+    } else if (lingers
+        && isOutermost
+        && (hasCaughtUp || (rests && !hasPast) || lockstep().forgetsThePast(own, line, trigger))) {
+      return ending(line, true);
     }
-    boolean isLast =
-        trigger != null
-            && line.failure() != null
-            && line.target() != Transition.DONE
-            && old.states().get(state).on().stream()
-                .filter(other -> other.triggers().contains(trigger))
-                .anyMatch(other ->
-                    startsRound(state, other, trigger) && lingersAt(state, other, trigger));
-    return isLast ? Fate.ENDS : Fate.AS_WRITTEN;
+    boolean startsRound = !rests && startsRound(own, line, trigger);
+    if (startsRound && !lingersAt(own, line, trigger) && !outlivesFailure(own, line, trigger)) {
+      return ending(line, isLeftToNewText(own, line));
+    } else if (!hasPast && isLastSuspect(own, line, trigger)) {
+      return ending(line, false);
+    } else if (!Lingering.fit(old)) {
+      return line;
+    } else if (rests ? !keepsCopy(line) : line.target() == Transition.DONE) {
+      return hasPast && isOutermost && isOutOfStep(own, line, trigger)
+          ? leading(line, Lingering.resets(old), Lingering.resting(old))
+          : line;
+    } else if (line.target() == Transition.STAY && (rests || (startsRound && !lingers))) {
+      return leading(line, line.assignments(), old.states().size() + own);
+    }
+    return line.target() >= 0 && (lingers || startsRound)
+        ? leading(line, line.assignments(), old.states().size() + line.target())
+        : line;
+  }
+
+  /** Whether any instance comes to a state of {@link Lingering}. */
+  public boolean addsStates() {
+    int count = old.states().size();
+    for (int state = 0; state < count; state++) {
+      for (Transition line : old.states().get(state).transitions()) {
+        for (int i = 0; i < Math.max(1, line.triggers().size()); i++) {
+          Trigger trigger = line.triggers().isEmpty() ? null : line.triggers().get(i);
+          if (asTaken(state, line, trigger).target() >= count) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Whether an instance that meets an event in a state lingers, and fails as a suspect. */
   public boolean lingers(String state, String event) {
-    return lingering.contains(new Step(state, event));
+    return Lingering.has(state) || lingering.contains(new Step(state, event));
+  }
+
+  private static Transition ending(Transition line, boolean isSilent) {
+    List<Expr> failure = isSilent ? null : line.failure();
+    return new Transition(
+        line.triggers(), line.guard(), List.of(), failure, Transition.DONE, line.place());
+  }
+
+  private static Transition leading(Transition line, List<Assignment> assignments, int target) {
+    return new Transition(
+        line.triggers(), line.guard(), assignments, line.failure(), target, line.place());
+  }
+
+  /** Whether a step reaches the outermost instance, in every engine that holds it. */
+  private boolean reachesOutermost(@Nullable Trigger trigger) {
+    return trigger == null || ((old.mask(trigger) & ~old.levels()[0]) == 0 && changes(old, trigger));
+  }
+
+  /** Whether a failing line that starts a round may leave the new text out of step. */
+  private boolean outlivesFailure(int state, Transition line, @Nullable Trigger trigger) {
+    if (!hasPast || line.failure() == null || !isOutOfStep(state, line, trigger)) {
+      return false;
+    }
+    // A timer that starts itself again would go on failing when the new text has long been done.
+    return trigger != null
+        || line.target() != state
+        || Lingering.quietNs(old, next, lockstep().statesBeside(state)) == Long.MAX_VALUE;
+  }
+
+  /** Where the past is waived, a lingering instance ends with a failure of the round's event. */
+  private boolean isLastSuspect(int state, Transition line, @Nullable Trigger trigger) {
+    return trigger != null
+        && line.failure() != null
+        && lingering.contains(new Step(old.states().get(state).name(), trigger.event()));
+  }
+
+  private boolean isOutOfStep(int state, Transition line, @Nullable Trigger trigger) {
+    return lockstep().isComparable() && !lockstep().endsAlike(state, line, trigger);
+  }
+
+  private Lockstep lockstep() {
+    Lockstep known = lockstep == null ? new Lockstep(old, next) : lockstep;
+    lockstep = known;
+    return known;
   }
 
   private void findLingering(int state) {
@@ -151,8 +229,7 @@ public final class Handover {
     } else if (trigger == null) {
       return true;
     }
-    lockstep = lockstep == null ? new Lockstep(old, next) : lockstep;
-    return !lockstep.forgetsThePast(state, line, trigger);
+    return !lockstep().forgetsThePast(state, line, trigger);
   }
 
   /** Where the past is waived, counts start again, but a key must keep its state. */
@@ -195,6 +272,14 @@ public final class Handover {
         && old.states().stream()
             .flatMap(state -> state.on().stream())
             .anyMatch(line -> line.triggers().contains(trigger) && keepsCopy(line));
+  }
+
+  /** Whether any line of a trigger changes an instance. */
+  static boolean changes(Rule rule, Trigger trigger) {
+    return rule.states().stream()
+        .flatMap(state -> state.on().stream())
+        .filter(line -> line.triggers().contains(trigger))
+        .anyMatch(line -> keepsCopy(line) || line.target() == Transition.DONE);
   }
 
   /** Users never see the states of a one-line form, so there an earlier state counts too. */

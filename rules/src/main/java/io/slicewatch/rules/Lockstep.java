@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ final class Lockstep {
       return line == null || line.target() == Transition.STAY ? state : Math.max(0, line.target());
     }
   }
+
+  private record Result(boolean fails, int state, List<Transition.Assignment> sets) {}
+
+  private static final Choice NONE = new Choice(null, List.of(), List.of());
 
   private final Rule old;
   private final Rule next;
@@ -60,38 +65,63 @@ final class Lockstep {
     }
   }
 
-  /** Whether the new text does the same with an event that takes an old line, whatever it saw. */
-  boolean forgetsThePast(int state, Transition line, Trigger trigger) {
+  boolean isComparable() {
+    return !pairs.isEmpty();
+  }
+
+  /** The states that the new text may be in while the old one is in this. */
+  IntStream statesBeside(int state) {
+    return pairs.stream().filter(pair -> pair.old == state).mapToInt(Pair::next);
+  }
+
+  /**
+   * Whether the new text does the same with an event that takes an old line, whatever it saw. With
+   * no trigger the line is a timer's. A line that the state lacks stands for none.
+   */
+  boolean forgetsThePast(int state, Transition line, @Nullable Trigger trigger) {
+    return results(state, line, trigger).map(Set::size).orElse(0) == 1;
+  }
+
+  /** Does the same, but lets the past decide whether this very step fails. */
+  boolean endsAlike(int state, Transition line, @Nullable Trigger trigger) {
+    return results(state, line, trigger)
+        .filter(all ->
+            all.stream().map(each -> List.of(each.state, each.sets)).distinct().count() == 1)
+        .isPresent();
+  }
+
+  /** What the new text may come to at an old step, unless it may keep a timer or a value. */
+  private Optional<Set<Result>> results(int state, Transition line, @Nullable Trigger trigger) {
+    List<Choice> own = trigger == null ? List.of(NONE) : choices(old, state, trigger);
     Choice taken =
-        choices(old, state, trigger).stream()
-            .filter(choice -> line.equals(choice.line))
-            .findFirst()
-            .orElse(null);
-    if (taken == null || pairs.isEmpty()) {
-      return false;
-    }
-    Set<List<?>> results = new HashSet<>();
-    for (Pair pair : pairs) {
-      for (Choice choice : pair.old == state ? beside(taken, pair, trigger) : List.<Choice>of()) {
+        own.stream().filter(choice -> line.equals(choice.line)).findFirst().orElse(own.getLast());
+    Set<Result> results = new HashSet<>();
+    for (int other : statesBeside(state).toArray()) {
+      Pair pair = new Pair(state, other);
+      for (Choice choice : trigger == null ? own : beside(taken, pair, trigger)) {
         Transition step = choice.line;
+        int target = step == null ? Transition.STAY : step.target();
         boolean fails = step != null && step.failure() != null;
-        if (step == null ? pair.next == 0 && isOnlyAbsent() : step.target() == Transition.DONE) {
-          results.add(List.of(fails));
-        } else if (step != null && step.target() >= 0 && Handover.setsAllAfresh(next, step)) {
-          results.add(List.of(fails, step.target(), step.assignments()));
+        if (step != null && target >= 0 && Handover.setsAllAfresh(next, step)) {
+          results.add(new Result(fails, target, step.assignments()));
+        } else if (target == Transition.DONE
+            || (other == 0 && isOnlyAbsent(next) && target == Transition.STAY)) {
+          results.add(new Result(fails, Transition.DONE, List.of()));
+        } else if (next.variables().isEmpty() && next.states().get(other).deadline() == null) {
+          results.add(new Result(fails, other, List.of()));
         } else {
-          return false;
+          return Optional.empty();
         }
       }
     }
-    return results.size() == 1;
+    return Optional.of(results);
   }
 
-  /** Whether no instance of the new text is ever in its first state. */
-  private boolean isOnlyAbsent() {
-    return next.states().getFirst().on().stream()
+  /** Whether no instance of a text is ever in its first state. */
+  static boolean isOnlyAbsent(Rule text) {
+    return text.states().getFirst().on().stream()
             .noneMatch(line -> line.target() == Transition.STAY && !line.assignments().isEmpty())
-        && next.states().stream()
+        && text.states().stream()
             .flatMap(state -> state.transitions().stream())
             .noneMatch(line -> line.target() == 0);
   }

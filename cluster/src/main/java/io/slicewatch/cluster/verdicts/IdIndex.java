@@ -6,6 +6,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.cluster.verdicts.IdTable.IdKey;
 import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -120,6 +121,19 @@ final class IdIndex {
     }
     readWanted();
     return lookup;
+  }
+
+  /**
+   * Has the violations of a stored batch claim the IDs of their suspects. An earlier release may
+   * have stored them, and this one may only suspect the same steps when it replays them.
+   */
+  void claimSuspects(byte[] batch) {
+    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+      if (verdict.model().isViolation()) {
+        VerdictId suspect = Verdicts.suspectId(new VerdictId(verdict.idHigh(), verdict.idLow()));
+        add(new Lookup(), 0, IdKey.of(verdict.timeNs(), suspect.high(), suspect.low()));
+      }
+    }
   }
 
   /** Whether its disk is so far behind that nothing more should be added for now. */

@@ -174,7 +174,10 @@ final class VerdictAppender {
   }
 
   private void takeBack(UnindexedRuns.Part part, List<byte[]> entries) {
-    entries.stream().filter(VerdictBatch::isBatch).forEach(batch -> addToIndex(null, batch));
+    for (byte[] batch : entries.stream().filter(VerdictBatch::isBatch).toList()) {
+      index.claimSuspects(batch);
+      addToIndex(null, batch);
+    }
     unindexed.remove(part.firstOffset(), part.firstOffset() + entries.size());
     advance();
   }

@@ -71,19 +71,24 @@ final class Cases {
   }
 
   /**
-   * Whether the gaps that may bear on a step can only have brought failures forward.
+   * Whether the gaps that may bear on a step can only have brought failures forward, to where
+   * nobody has reported them.
    *
    * @param hidden the events on which its doubt rests
    */
   boolean canOnlyHaveHastened(Cause hidden, long stepNs) {
     long fromNs = Math.min(hidden.fromNs(), presumption.causeAt(stepNs).fromNs());
     return stepNs < shape.version.drainFromNs()
+        // A form that counts fails at this very step, whatever it reported before.
+        && (shape.version.rule().isCountingForm() || !mayBeEarlierTexts(hidden.fromNs()))
         && !timeline.allows(new Cause(shape.savingTypes(), fromNs, stepNs))
         && !timeline.unsettlesOrder(fromNs, stepNs);
   }
 
-  boolean hasEarlierText() {
-    return rows.program().rulesNamed(shape.version.name()).stream()
+  /** Whether a failure at or after a time may have been one that an earlier text reported. */
+  boolean mayBeEarlierTexts(long fromNs) {
+    return fromNs < shape.version.fromNs()
+        && rows.program().rulesNamed(shape.version.name()).stream()
         .anyMatch(other -> other.index() < shape.version.index());
   }
 

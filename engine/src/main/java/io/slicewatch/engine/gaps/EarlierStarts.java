@@ -31,7 +31,7 @@ final class EarlierStarts {
     }
     States states = shape.states(false);
     Standing standing = cases.standing(row.binding(), row, deadlineNs);
-    if (standing.fromNs() < shape.version.fromNs() && cases.hasEarlierText()) {
+    if (cases.mayBeEarlierTexts(standing.fromNs())) {
       // The instance that timed out sooner may be that text's, which has reported it.
       return false;
     }

@@ -51,7 +51,7 @@ final class Hindsight {
   Hindsight(Cases cases, BindingMap stays) {
     this.cases = cases;
     this.stays = stays;
-    this.watchedUntilNs = new long[cases.shape().version.stateCount()];
+    this.watchedUntilNs = new long[cases.shape().version.mostStates()];
   }
 
   /** Takes the gaps that are going on, and tells whether other states are now watched. */
@@ -60,7 +60,7 @@ final class Hindsight {
     Arrays.fill(watchedUntilNs, 0);
     for (Stretch stretch : gaps) {
       long untilNs = Value.later(stretch.gap().fromNs(), WATCHED_FOR_NS);
-      for (int state = 0; state < watchedUntilNs.length; state++) {
+      for (int state = 0; state < cases.shape().version.stateCount(); state++) {
         if (stretch.untilNs() == Timeline.OPEN
             && untilNs >= nowNs
             && mayFailUnseen(stretch.gap().types(), state)) {
@@ -173,7 +173,7 @@ final class Hindsight {
   boolean mayHaveMattered(Binding binding, Occasion.Event event, long eventNs) {
     RuleShape shape = cases.shape();
     int met = stateAt(binding, eventNs, event.timeNs());
-    return IntStream.range(0, watchedUntilNs.length)
+    return IntStream.range(0, shape.version.stateCount())
         .filter(state -> met == UNKNOWN || state == met)
         .mapToObj(state -> shape.lines(event.route().trigger(), state))
         .flatMap(Arrays::stream)

@@ -66,13 +66,13 @@ final class Commutation {
   Commutation(RuleVersion rule) {
     this.rule = rule;
     this.text = rule.written();
-    this.sumTargets = new int[text.triggers().size()][rule.stateCount()];
+    this.sumTargets = new int[text.triggers().size()][text.states().size()];
     this.timerFamilies = timerFamilies(text);
     this.roughStates = new BitSet[sumTargets.length];
     for (int trigger = 0; trigger < sumTargets.length; trigger++) {
       List<Transition> lines = new ArrayList<>();
       roughStates[trigger] = new BitSet();
-      for (int state = 0; state < rule.stateCount(); state++) {
+      for (int state = 0; state < text.states().size(); state++) {
         lines.addAll(lines(trigger, state));
         sumTargets[trigger][state] = sumTarget(trigger, state);
         roughStates[trigger].set(state, isSum(trigger, state) && isRough(trigger, state));
@@ -185,7 +185,7 @@ final class Commutation {
   }
 
   boolean isRoughSum(int trigger, int state) {
-    return state >= 0 && roughStates[trigger].get(state);
+    return state >= 0 && roughStates[trigger].get(rule.writtenState(state));
   }
 
   boolean hasRoughSums() {
@@ -200,7 +200,7 @@ final class Commutation {
   }
 
   boolean commuteInEachState(int trigger, int other) {
-    return IntStream.range(0, rule.stateCount()).allMatch(state -> commute(trigger, other, state));
+    return IntStream.range(0, text.states().size()).allMatch(state -> commute(trigger, other, state));
   }
 
   boolean commuteRoughly(int trigger, int other, int state) {
@@ -208,7 +208,7 @@ final class Commutation {
         || state == Glimpse.FROZEN
         || (isSum(trigger, state)
             && commutingSums
-                .computeIfAbsent(state * sumTargets.length + trigger, _ -> sumsLike(trigger, state))
+                .computeIfAbsent(state * sumTargets.length + trigger, _ -> sumsLike(trigger, rule.writtenState(state)))
                 .get(other));
   }
 
@@ -240,7 +240,7 @@ final class Commutation {
       return !lines(other, target).isEmpty();
     }
     // The next event meets a fresh instance, or a copy of a parent in any state.
-    return IntStream.range(0, rule.levels().length > 1 ? rule.stateCount() : 1)
+    return IntStream.range(0, rule.levels().length > 1 ? text.states().size() : 1)
         .filter(state -> state != usual && !lines(other, state).isEmpty())
         .anyMatch(state -> state > 0 || !onlyStartsNextTotal(sum, other));
   }
@@ -257,7 +257,7 @@ final class Commutation {
   }
 
   boolean isSum(int trigger, int state) {
-    return state >= 0 && sumTargets[trigger][state] != NOT_A_SUM;
+    return state >= 0 && sumTargets[trigger][rule.writtenState(state)] != NOT_A_SUM;
   }
 
   /** Whether a sum adds the same whether or not it fails, and so cannot be refused. */
@@ -272,7 +272,7 @@ final class Commutation {
   /** Whether some triggers all commute in a state, and in each state that they can lead to. */
   boolean keepCommuting(int[] triggers, int fromState) {
     BitSet seen = new BitSet();
-    Deque<Integer> waiting = new ArrayDeque<>(List.of(fromState));
+    Deque<Integer> waiting = new ArrayDeque<>(List.of(rule.writtenState(fromState)));
     while (!waiting.isEmpty()) {
       int state = waiting.remove();
       if (seen.get(state)) {
@@ -313,7 +313,7 @@ final class Commutation {
 
   private List<Transition> lines(int trigger, int state) {
     Trigger named = text.triggers().get(trigger);
-    return text.states().get(state).on().stream()
+    return text.states().get(rule.writtenState(state)).on().stream()
         .filter(on -> on.triggers().contains(named))
         .toList();
   }

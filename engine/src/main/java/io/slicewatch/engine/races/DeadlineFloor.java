@@ -46,6 +46,9 @@ final class DeadlineFloor {
         case Deadline.At _ -> shortestNs = 0;
       }
     }
+    Timer last = steps.rule.timer(steps.rule.stateCount() - 1);
+    // An edit may have added this state, with a duration of its own.
+    shortestNs = last.durationNs() > 0 ? Math.min(shortestNs, last.durationNs()) : shortestNs;
   }
 
   private static boolean holdsOnlyTimes(Rule text, Expr.VariableRef variable) {
@@ -87,7 +90,7 @@ final class DeadlineFloor {
     long floorNs = Timer.NEVER;
     Frame frame = steps.frame;
     for (Since since : sinces) {
-      if (instance.isLive() && since.keepingStates.get(instance.state())) {
+      if (instance.isLive() && since.keepingStates.get(steps.rule.writtenState(instance.state()))) {
         instance.load(frame, steps.rule.variables());
         floorNs = Math.min(floorNs, Times.plus(frame.number(since.variable), since.durationNs));
       }

@@ -61,6 +61,7 @@ public final class RowEngine implements Engine {
   private Program program;
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
+  private final Caveats caveats;
   private long firstReleaseCutNs = BEGINNING;
   private boolean open = true;
 
@@ -73,7 +74,8 @@ public final class RowEngine implements Engine {
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
     this.verdicts = new VerdictQueue(sink);
-    this.races = new Races(this, new Caveats(this, verdicts));
+    this.caveats = new Caveats(this, verdicts);
+    this.races = new Races(this, caveats);
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
     Stepper stepper =
@@ -233,6 +235,7 @@ public final class RowEngine implements Engine {
     if (!watchers.interest(rule).isIdle()) {
       watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
+    caveats.beforeAdvance(program.rule(rule), timeNs);
     if (!verdicts.flush(program.rule(rule).name())) {
       return false;
     }

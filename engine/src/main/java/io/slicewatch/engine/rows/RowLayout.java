@@ -73,12 +73,12 @@ final class RowLayout {
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
     this.hasTexts = texts.length != 0;
-    this.durationsNs = new long[rule.stateCount()];
+    this.durationsNs = new long[rule.mostStates()];
+    follow(rule);
     boolean computesDeadline = false;
     boolean setsWithoutArrow = false;
-    for (int i = 0; i < durationsNs.length; i++) {
+    for (int i = 0; i < rule.stateCount(); i++) {
       State state = rule.rule().states().get(i);
-      durationsNs[i] = rule.timer(i).durationNs();
       computesDeadline |= rule.timer(i).isComputed();
       for (Transition line : state.on()) {
         setsWithoutArrow |= line.target() == Transition.STAY && !line.assignments().isEmpty();
@@ -91,6 +91,13 @@ final class RowLayout {
     this.linksOffset = numbersOffset + numbers.length * Long.BYTES;
     this.keysOffset = linksOffset + kins * Kin.LINK_BYTES;
     this.shape = Prefetch.shape(keysOffset, linksOffset, kins);
+  }
+
+  /** Takes in the states that an edit has added. They change the size of no row. */
+  void follow(RuleVersion rule) {
+    for (int i = 0; i < rule.stateCount(); i++) {
+      durationsNs[i] = rule.timer(i).durationNs();
+    }
   }
 
   static boolean isEnded(long row) {

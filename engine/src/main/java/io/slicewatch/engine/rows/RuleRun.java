@@ -4,7 +4,6 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +51,12 @@ final class RuleRun {
     this.index = index;
     this.program = program;
     this.rule = program.rule(index);
-    this.timerLines = new Line[rule.stateCount()];
-    setProgram(program);
+    this.timerLines = new Line[rule.mostStates()];
     this.tables = new Table[rule.levels().length];
     for (int level = 0; level < tables.length; level++) {
       tables[level] = new Table(this, level, store, familySize);
     }
+    setProgram(program);
   }
 
   void setProgram(Program newProgram) {
@@ -65,8 +64,12 @@ final class RuleRun {
     rule = newProgram.rule(index);
     drainFromNs = rule.drainFromNs();
     untilNs = rule.untilNs();
-    Arrays.setAll(
-        timerLines, state -> rule.timer(state).exists() ? rule.timer(state).lines()[0] : null);
+    for (int state = 0; state < rule.stateCount(); state++) {
+      timerLines[state] = rule.timer(state).exists() ? rule.timer(state).lines()[0] : null;
+    }
+    for (Table table : tables) {
+      table.layout.follow(rule);
+    }
   }
 
   /** Returns the instances that are in another rule's rows. Such a rule has only one table. */

@@ -71,8 +71,8 @@ final class Table {
     this.layout = new RowLayout(rule, mask, kinMasks.length);
     this.index = new HashIndex(store.slabs);
     this.freezer = new Freezer(this, store);
-    this.shelves = new Shelves(this, store, run.timers, rule.stateCount());
-    this.countByState = new long[rule.stateCount()];
+    this.shelves = new Shelves(this, store, run.timers, rule.mostStates());
+    this.countByState = new long[rule.mostStates()];
     this.kins = new Kin[kinMasks.length];
     Kin next = null;
     for (int i = kins.length - 1; i >= 0; i--) {

@@ -122,6 +122,26 @@ class EditsUnderGapsTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void instancesLingerAlikeUnderGapsHoweverTheyAreCut(int seed) {
+    RandomCase given = new RandomCase(seed, 1, 80);
+    long editNs = given.someTimeNs();
+    Program program = given.replacedAt(editNs);
+    RandomGaps gaps = new RandomGaps(given);
+    gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);
+
+    List<Verdict> whole = Fleet.plain(program).run(gaps.inputs(), given.endNs);
+
+    assertThat(Fleet.json(Fleet.restless(program, given.random).run(gaps.inputs(), given.endNs)))
+        .as(given.text)
+        .isEqualTo(Fleet.json(whole));
+    assertThat(decidedBefore(editNs, whole))
+        .as(given.text)
+        .isEqualTo(
+            decidedBefore(editNs, Fleet.plain(given.program).run(gaps.inputs(), given.endNs)));
+  }
+
   @Test
   void aMessageKeepsItsValuesThoughALaterEditRemovesTheField() {
     String rule = " rule r per k, j { expect never both lock and pay within 6s else fail %s }";

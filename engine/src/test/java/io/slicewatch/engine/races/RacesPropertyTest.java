@@ -9,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,6 +116,24 @@ final class RacesPropertyTest {
                     "%s in%n%s%s%n%s%n%s",
                     slice, story.given.text, story.stamped, story.truth, verdicts)
                 .isLessThanOrEqualTo(truly.getOrDefault(slice, 0L)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void instancesThatLingerAfterAnEditRaceAlikeInEveryCopy(int seed) {
+    Story story = new Story(seed);
+    Program edited = story.given.replacedAt(story.given.someTimeNs());
+    long endNs = story.endNs + 3000 * TICK_NS;
+
+    RacingShards shaken =
+        new RacingShards(edited, story.stamped, endNs, 3)
+            .shaken(story.given.random, 3 * story.given.tickNs);
+
+    RacingShards whole = new RacingShards(edited, story.stamped, endNs, 1000).whole();
+    assertThat(story.verdicts(shaken).stream().map(Verdict::toJson).sorted())
+        .as(story.given.text)
+        .containsExactlyElementsOf(
+            story.verdicts(whole).stream().map(Verdict::toJson).sorted().toList());
   }
 
   @ParameterizedTest

@@ -8,7 +8,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -250,12 +249,13 @@ class RuleEditsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "a at most 3 times in any 10s, a at most 4 times in any 10s",
-    "a at most 4 times in any 10s, a at most 2 times in any 20s",
-    "a at most once in any 10s, a at most 4 times in any 10s",
-    "a at most once, a at most 4 times"
+    "a at most 3 times in any 10s, a at most 4 times in any 10s, 4 5",
+    "a at most 4 times in any 10s, a at most 2 times in any 20s, 5",
+    "a at most once in any 10s, a at most 4 times in any 10s, 4 5",
+    "a at most once, a at most 4 times, 4 5"
   })
-  void aBurstThatStraddlesAnEditIsASuspectOnce(String before, String after) {
+  void aBurstThatStraddlesAnEditIsASuspectWhereItBreaksTheOldText(
+      String before, String after, String seconds) {
     Rig rig = start("expect " + before);
     for (int second = 1; second <= 5; second++) {
       if (second == 4) {
@@ -267,9 +267,12 @@ class RuleEditsTest {
 
     assertThat(rig.verdicts)
         .filteredOn(verdict -> verdict.timeNs() >= 4 * SECOND && !verdict.binding().isEmpty())
-        .singleElement()
-        .matches(verdict -> verdict.suspect() && verdict.reason().startsWith("edit:"));
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+        .allMatch(verdict -> verdict.suspect() && verdict.reason().startsWith("edit:"))
+        .extracting(verdict -> Long.toString(verdict.timeNs() / SECOND))
+        .containsExactly(seconds.split(" "));
+    rig.advance(60 * SECOND);
+    // The last new text never forgets the events that it has missed.
+    assertThat(rig.engine.holdsNothing(0)).isEqualTo(after.contains("in any"));
   }
 
   @Test
@@ -290,25 +293,29 @@ class RuleEditsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "-> open  after 1h -> done"})
-  void aTotalThatHasAPastIsASuspectOnceAndThenHasItsNewLimit(String renewal) {
+  void aTotalThatHasAPastIsASuspectUntilTheNewTextStartsItAgain(String renewal) {
     String total =
         """
         var sum: int = 0
         state start { on a set sum = n -> open }
         state open  { on a if sum + n > %d fail "over"  on b %s  on a set sum = sum + n %s }
         """;
-    Rig rig = start(total.formatted(10, "fail \"b\"", renewal));
+    Rig rig = start(total.formatted(10, "set sum = 0", renewal));
     emit(rig, 1, "a", 8);
     edit(rig, 2, total.formatted(12, "-> done", renewal), Set.of("a"));
     emit(rig, 3, "a", 1);
     emit(rig, 4, "a", 4);
     emit(rig, 5, "a", 4);
+    emit(rig, 6, "b", 0);
+    emit(rig, 7, "a", 11);
+    emit(rig, 8, "a", 1);
     rig.advance(30 * SECOND);
 
     assertThat(rig.verdicts)
         .filteredOn(verdict -> !verdict.binding().isEmpty())
-        .singleElement()
-        .matches(verdict -> verdict.suspect() && verdict.timeNs() == 4 * SECOND);
+        .allMatch(Verdict::suspect)
+        .extracting(Verdict::timeNs)
+        .containsExactly(4 * SECOND, 5 * SECOND);
     assertThat(rig.engine.holdsNothing(0)).isTrue();
   }
 
@@ -388,9 +395,34 @@ class RuleEditsTest {
 
   /** The true windows start at 1 s and 16 s. The new text starts one at 9 s. */
   @Test
-  @KnownBug("N171")
   void aTotalsWindowsStayInStepAcrossAnEdit() {
     assertThat(alertsOfABudget(true)).containsExactly("24 over");
+  }
+
+  @Test
+  void aBusyKeysWindowsAreFollowedUntilItPauses() {
+    String budget =
+        """
+        var sum: int = 0
+        state start  { on a set sum = n -> window }
+        state window { on a if sum + n > 100 fail "over"  on a set sum = sum + n  after %s -> done }
+        """;
+    Rig rig = start(budget.formatted("4500ms"));
+    for (int second = 1; second <= 100; second++) {
+      if (second == 3) {
+        edit(rig, 3, budget.formatted("4600ms"), Set.of("a"));
+      }
+      emit(rig, second, "a", second == 97 || second == 98 ? 60 : 1);
+    }
+    rig.advance(104 * SECOND);
+    assertThat(rig.engine.holdsNothing(0)).isFalse();
+    rig.advance(106 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(verdict -> !verdict.binding().isEmpty())
+        .singleElement()
+        .matches(verdict -> verdict.suspect() && verdict.timeNs() == 98 * SECOND);
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -400,7 +432,6 @@ class RuleEditsTest {
 
   /** Each text alone fails once, and is then quiet for a minute or more. */
   @Test
-  @KnownBug("N140")
   void aFailureBeforeAnEditIsNoViolationAgainAfterIt() {
     String once = "state start { on a fail \"x\" -> quiet } state quiet { after %s -> done }";
     Rig rig = start(once.formatted("1m"));
@@ -413,6 +444,21 @@ class RuleEditsTest {
         .filteredOn(Verdict::isViolation)
         .extracting(Verdict::timeNs)
         .containsExactly(SECOND);
+  }
+
+  /** The past then hides only triggers, which can only have brought the timeout forward. */
+  @Test
+  void aTimeoutOfTheOldTextIsNoViolationAgainThoughNoOutcomeWasEverAccepted() {
+    Rig rig = start("expect a followed by b within 10s");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect a followed by b within 11s", Set.of("a"));
+    emit(rig, 5, "a", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::timeNs)
+        .containsExactly(11 * SECOND);
   }
 
   private List<String> alertsOfABudget(boolean isEdited) {

@@ -42,6 +42,14 @@ public final class FirstRelease {
     return rule.history.latest.states().size();
   }
 
+  /** Whether 0.1.0 may have left an instance in another state than the rule's sentence asks. */
+  public static boolean mayHaveMisread(RuleVersion rule) {
+    Rule outline = rule.written().outline();
+    return outline != null
+        && !rule.written().isCountingForm()
+        && !outline.states().equals(rule.written().states());
+  }
+
   /** Whether a round that 0.1.0 overlooked may be open this long after it stopped. */
   public static boolean mayHaveUnseenRound(RuleVersion rule, long afterNs) {
     Rule outline = rule.written().outline();

@@ -1,6 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
@@ -76,7 +77,11 @@ public final class RuleVersion {
             last,
             next.texts.firstEntry().getValue(),
             !next.pastGapTypes.isEmpty()));
-    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, last, handovers);
+    Rule widened =
+        handovers.values().stream().anyMatch(Handover::addsStates)
+            ? Lingering.addTo(last, successors.firstEntry().getValue().texts.firstEntry().getValue())
+            : last;
+    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
     this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());
     if (!rule.equals(joined)) {
       editsNs.addAll(successors.keySet());
@@ -200,8 +205,18 @@ public final class RuleVersion {
     return variables;
   }
 
+  /** This may rise once the version is replaced, to at most {@link #mostStates()}. */
   public int stateCount() {
     return timers.length;
+  }
+
+  /** The state of {@link #written()} whose lines a state has. */
+  public int writtenState(int state) {
+    return state % written().states().size();
+  }
+
+  public int mostStates() {
+    return Lingering.mostStates(written());
   }
 
   public String stateName(int state) {

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Handover.Fate;
+import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
@@ -10,19 +10,19 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes what rule changes do to live instances into the rule's own lines, as conditions on the
- * time of the step. The result is an ordinary machine with the same states, variables and triggers.
- * So rows, the scout and the reasoning about gaps need to know nothing of edits, and a step gives
+ * time of the step. The result is an ordinary machine with the same variables and triggers, whose own
+ * states come first. So rows, the scout and the reasoning about gaps need to know nothing of edits, and a step gives
  * the same result whenever it is run.
  */
 final class Splicer {
@@ -106,70 +106,75 @@ final class Splicer {
 
   /**
    * Makes a rule that has been replaced forget the instances that it {@linkplain Handover hands
-   * over}.
+   * over}, and follow those that linger.
    *
-   * @param last the last of the texts that were joined into the rule
+   * @param last the last of the texts that were joined into the rule, with any {@link Lingering}
+   *     states
    * @param handovers by the time from which each holds
    */
   static Rule replaced(Rule rule, Rule last, NavigableMap<Long, Handover> handovers) {
     List<State> states = new ArrayList<>();
-    for (State state : rule.states()) {
-      State written = last.states().get(states.size());
-      List<Transition> on = withEnds(states.size(), state.on(), written.on(), handovers);
-      List<Transition> after = withEnds(states.size(), state.after(), written.after(), handovers);
+    for (State written : last.states()) {
+      int index = states.size();
+      State state = index < rule.states().size() ? rule.states().get(index) : written;
+      List<Transition> on = withFates(index, state.on(), written.on(), handovers);
+      List<Transition> after = withFates(index, state.after(), written.after(), handovers);
       states.add(new State(state.name(), on, state.deadline(), after, state.place()));
     }
     return states.equals(rule.states()) ? rule : rule.withStates(states);
   }
 
-  private static List<Transition> withEnds(
+  private static List<Transition> withFates(
       int state,
       List<Transition> joined,
       List<Transition> written,
       NavigableMap<Long, Handover> handovers) {
     List<Transition> lines = new ArrayList<>();
     for (int i = 0; i < joined.size(); i++) {
-      Transition line = joined.get(i);
-      for (Fate fate : List.of(Fate.ENDS, Fate.ENDS_SILENTLY)) {
-        NavigableMap<Long, Optional<List<Trigger>>> periods = new TreeMap<>();
-        for (Map.Entry<Long, Handover> each : handovers.entrySet()) {
-          Optional<List<Trigger>> ending = triggers(state, written.get(i), each.getValue(), fate);
-          if (periods.isEmpty() || !periods.lastEntry().getValue().equals(ending)) {
-            periods.put(each.getKey(), ending);
-          }
+      NavigableMap<Long, Map<Transition, List<Trigger>>> periods = new TreeMap<>();
+      for (Map.Entry<Long, Handover> each : handovers.entrySet()) {
+        Map<Transition, List<Trigger>> fates = fates(state, written.get(i), each.getValue());
+        if (periods.isEmpty() || !periods.lastEntry().getValue().equals(fates)) {
+          periods.put(each.getKey(), fates);
         }
-        periods.forEach((fromNs, ending) ->
-            ending.ifPresent(triggers ->
-                lines.add(end(line, fate, triggers, fromNs, periods.higherKey(fromNs)))));
       }
-      lines.add(line);
+      periods.forEach((fromNs, fates) ->
+          fates.forEach((fate, triggers) ->
+              lines.add(during(fate, triggers, fromNs, periods.higherKey(fromNs)))));
+      lines.add(joined.get(i));
     }
     return List.copyOf(lines);
   }
 
-  /** Those on which a line has a fate, which for a timer's are none, unless it never has. */
-  private static Optional<List<Trigger>> triggers(
-      int state, Transition line, Handover handover, Fate fate) {
-    List<Trigger> triggers =
-        line.triggers().stream().filter(each -> handover.fate(state, line, each) == fate).toList();
-    boolean has =
-        line.triggers().isEmpty() ? handover.fate(state, line, null) == fate : !triggers.isEmpty();
-    return has ? Optional.of(triggers) : Optional.empty();
+  /** The other lines that a line becomes, each with its triggers, which for a timer's are none. */
+  private static Map<Transition, List<Trigger>> fates(
+      int state, Transition line, Handover handover) {
+    Map<Transition, List<Trigger>> fates = new LinkedHashMap<>();
+    if (line.triggers().isEmpty()) {
+      fates.put(handover.asTaken(state, line, null), List.of());
+    }
+    for (Trigger trigger : line.triggers()) {
+      fates
+          .computeIfAbsent(handover.asTaken(state, line, trigger), _ -> new ArrayList<>())
+          .add(trigger);
+    }
+    fates.remove(line);
+    return fates;
   }
 
-  private static Transition end(
-      Transition line, Fate fate, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
+  private static Transition during(
+      Transition line, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
     Expr rest = line.guard();
     if (untilNs != null) {
       Expr isBefore = new Expr.Not(isFrom(untilNs));
       rest = rest == null ? isBefore : and(isBefore, rest);
     }
     return new Transition(
-        triggers,
+        List.copyOf(triggers),
         rest == null ? isFrom(fromNs) : and(isFrom(fromNs), rest),
-        List.of(),
-        fate == Fate.ENDS_SILENTLY ? null : line.failure(),
-        Transition.DONE,
+        line.assignments(),
+        line.failure(),
+        line.target(),
         line.place());
   }
 

@@ -13,7 +13,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -131,7 +130,6 @@ class VerdictAppenderTest implements Log, Actor {
 
   /** A new release replays what an earlier one reported, and may then only suspect it. */
   @Test
-  @KnownBug("N174")
   void aViolationOfAnEarlierReleaseIsNotFollowedByItsSuspect() {
     publish(0, 1, _ -> 7);
     settle();

@@ -1,0 +1,120 @@
+package io.slicewatch.rules;
+
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Transition.Assignment;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Variable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The states in which a replaced text goes on following a key that the new text may have wrong.
+ *
+ * <p>They come after the text's own: a copy of each, and then one in which a key <em>rests</em>
+ * between instances. That one acts as the first state does, and ends once the key has been quiet
+ * for so long that the new text has forgotten it, whatever it saw. Their lines are the text's own,
+ * and {@link Handover} says where each leads.
+ */
+public final class Lingering {
+  private static final String SUFFIX = " (lingering)";
+  private static final String RESTING = "ended" + SUFFIX;
+
+  /** How long a text can keep an instance that gets none of some triggers. */
+  private record Memory(Rule text, List<Trigger> heard, Map<Integer, Long> known) {
+    long fromNs(int state) {
+      Long knownNs = known.putIfAbsent(state, Long.MAX_VALUE);
+      if (knownNs != null) {
+        return knownNs;
+      }
+      State own = text.states().get(state);
+      long stayNs = state == 0 && Lockstep.isOnlyAbsent(text) ? 0 : Long.MAX_VALUE;
+      stayNs = own.deadline() instanceof Deadline.After after ? after.durationNs() : stayNs;
+      long restNs = 0;
+      for (Transition line : own.transitions()) {
+        boolean moves = line.target() >= 0 || (line.target() == Transition.DONE && state != 0);
+        if (moves && (line.triggers().isEmpty() || !heard.containsAll(line.triggers()))) {
+          restNs = Math.max(restNs, fromNs(Math.max(0, line.target())));
+        }
+      }
+      long sumNs = stayNs + restNs < 0 ? Long.MAX_VALUE : stayNs + restNs;
+      known.put(state, sumNs);
+      return sumNs;
+    }
+  }
+
+  private Lingering() {}
+
+  /** Whether a state is one of these, by its name. */
+  public static boolean has(String state) {
+    return state.endsWith(SUFFIX);
+  }
+
+  /** Gives a text these states, if it has room for them. */
+  public static Rule addTo(Rule old, Rule next) {
+    if (!fit(old)) {
+      return old;
+    }
+    List<State> states = new ArrayList<>(old.states());
+    for (State own : old.states()) {
+      states.add(
+          new State(own.name() + SUFFIX, own.on(), own.deadline(), own.after(), own.place()));
+    }
+    State first = old.states().getFirst();
+    List<Transition> on = new ArrayList<>(first.on());
+    if (!heard(old).isEmpty()) {
+      on.add(new Transition(heard(old), null, List.of(), null, Transition.STAY, first.place()));
+    }
+    long quietNs = quietNs(old, next, new Lockstep(old, next).statesBeside(0));
+    Transition end =
+        new Transition(List.of(), null, List.of(), null, Transition.DONE, first.place());
+    states.add(
+        quietNs == Long.MAX_VALUE
+            ? new State(RESTING, on, null, List.of(), first.place())
+            : new State(RESTING, on, new Deadline.After(quietNs), List.of(end), first.place()));
+    return old.withStates(states);
+  }
+
+  /** How many states a text has with these. */
+  public static int mostStates(Rule old) {
+    return fit(old) ? resting(old) + 1 : old.states().size();
+  }
+
+  static boolean fit(Rule old) {
+    return resting(old) < Rule.MAX_STATES;
+  }
+
+  static int resting(Rule old) {
+    return 2 * old.states().size();
+  }
+
+  /** What a line sets as it lays a key to rest. */
+  static List<Assignment> resets(Rule old) {
+    List<Assignment> resets = new ArrayList<>();
+    for (Variable each : old.variables()) {
+      resets.add(
+          new Assignment(
+              new Expr.VariableRef(resets.size(), each.name(), each.type()), each.initial()));
+    }
+    return resets;
+  }
+
+  /** How soon the new text forgets a quiet key in any of some states, or {@link Long#MAX_VALUE}. */
+  static long quietNs(Rule old, Rule next, IntStream states) {
+    Memory memory = new Memory(next, heard(old), new HashMap<>());
+    return Math.max(1, states.mapToLong(memory::fromNs).max().orElse(0));
+  }
+
+  /** The triggers at which a key's rest starts again. */
+  private static List<Trigger> heard(Rule old) {
+    return old.triggers().stream()
+        .filter(trigger -> old.mask(trigger) == old.levels()[0] && Handover.changes(old, trigger))
+        .toList();
+  }
+}
