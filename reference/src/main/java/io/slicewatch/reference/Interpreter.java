@@ -42,7 +42,7 @@ public final class Interpreter {
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
   private final TreeMap<Long, Handover> handovers = new TreeMap<>();
   private @Nullable Map<String, String> slice;
-  private @Nullable Rule replaced;
+  private Rule withLingering;
 
   public Interpreter(Rule rule) {
     this(rule, new HashSet<>());
@@ -54,6 +54,7 @@ public final class Interpreter {
 
   private Interpreter(Rule rule, Set<Set<String>> levels) {
     this.rule = rule;
+    this.withLingering = rule;
     this.levels = levels;
   }
 
@@ -90,7 +91,7 @@ public final class Interpreter {
     copy.adjustments.putAll(adjustments);
     copy.handovers.putAll(handovers);
     copy.slice = slice;
-    copy.replaced = replaced;
+    copy.withLingering = withLingering;
     return copy;
   }
 
@@ -162,6 +163,7 @@ public final class Interpreter {
     }
     Interpreter after = new Interpreter(rule);
     after.instances.putAll(instances);
+    after.withLingering = withLingering;
     after.apply(event);
     after.instances.keySet().stream()
         .filter(binding -> !instances.containsKey(binding))
@@ -216,11 +218,10 @@ public final class Interpreter {
    * @param hasPast whether that text has missed events
    */
   public void replaceFrom(long timeNs, Rule next, boolean hasPast) {
-    replaced = replaced == null ? textAt(timeNs) : replaced;
     if (handovers.isEmpty()) {
-      adjustments.put(timeNs, Lingering.addTo(replaced, next));
+      withLingering = Lingering.addTo(textAt(timeNs), next);
     }
-    Handover.add(handovers, timeNs, replaced, next, hasPast);
+    Handover.add(handovers, timeNs, textAt(timeNs), next, hasPast);
   }
 
   /** Those of the findings that are failures of a lingering instance, and so only suspects. */
@@ -238,7 +239,11 @@ public final class Interpreter {
   }
 
   private State stateAt(long timeNs, Instance instance) {
-    return textAt(timeNs).states().get(instance.state);
+    return stateAt(timeNs, instance.state);
+  }
+
+  private State stateAt(long timeNs, int state) {
+    return (state < rule.states().size() ? textAt(timeNs) : withLingering).states().get(state);
   }
 
   private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
@@ -362,7 +367,7 @@ public final class Interpreter {
   }
 
   private long deadlineNs(Transition entering, List<Object> variables, long entryNs) {
-    State state = textAt(entryNs).states().get(entering.target());
+    State state = stateAt(entryNs, entering.target());
     return switch (state.deadline()) {
       case null -> NO_DEADLINE;
       case Deadline.After after -> later(entryNs, after.durationNs());
