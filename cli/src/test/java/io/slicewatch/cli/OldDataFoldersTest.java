@@ -177,9 +177,10 @@ class OldDataFoldersTest {
               Map.of("event", "c", "k", "settled_for-0")));
       String rule = "\"rule\":\"settled_for\"";
 
-      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 1))
+      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 2))
           .extracting(v -> kindOf(v) + " " + v.path("binding").path("k") + v.path("message"))
           .containsExactlyInAnyOrder(
+              "inconclusive \"failures may be missing\"",
               "suspect \"settled_for-1\"\"b after c\"", "violation \"settled_for-0\"\"c after b\"");
     }
   }
