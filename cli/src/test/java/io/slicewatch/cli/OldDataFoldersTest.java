@@ -181,7 +181,8 @@ class OldDataFoldersTest {
           .extracting(v -> kindOf(v) + " " + v.path("binding").path("k") + v.path("message"))
           .containsExactlyInAnyOrder(
               "inconclusive \"failures may be missing\"",
-              "suspect \"settled_for-1\"\"b after c\"", "violation \"settled_for-0\"\"c after b\"");
+              "suspect \"settled_for-1\"\"b after c\"",
+              "violation \"settled_for-0\"\"c after b\"");
     }
   }
 

@@ -45,8 +45,8 @@ public final class Caveats implements VerdictSink {
   }
 
   /**
-   * Call this as a rule's cut moves on from where it is. No instance tells whether 0.1.0
-   * misread its key, so the rule as a whole reports that. Each shard has a cut of its own.
+   * Call this as a rule's cut moves on from where it is. No instance tells whether 0.1.0 misread
+   * its key, so the rule as a whole reports that. Each shard has a cut of its own.
    */
   public void beforeAdvance(RuleVersion rule, long timeNs) {
     long cutNs = engine.firstReleaseCutNs();

@@ -218,7 +218,8 @@ class EditsKeepTheirPromiseTest {
     }
     String story = "%s%nat %d becomes%n%s".formatted(given.text, editNs, edit);
     List<Failure> ofBoth = failuresOfBoth(given, edited.rules().getFirst(), editNs);
-    return Optional.of(new Edit(story, old.levels().length > 1, editNs, verdicts, ofOld, ofNew, ofBoth));
+    return Optional.of(
+        new Edit(story, old.levels().length > 1, editNs, verdicts, ofOld, ofNew, ofBoth));
   }
 
   private static void check(Edit edit) {

@@ -5,7 +5,6 @@ import io.slicewatch.reference.RandomTraces;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -67,8 +66,7 @@ public final class RandomCase {
     RuleSet edited = RuleSet.compile(writer.declarations() + writer.rule("r0"));
     return Program.of(
         List.of(
-            AppliedRules.always(rules),
-            new AppliedRules(edited, timeNs, edited.events().keySet())),
+            AppliedRules.always(rules), new AppliedRules(edited, timeNs, edited.events().keySet())),
         program.seed());
   }
 

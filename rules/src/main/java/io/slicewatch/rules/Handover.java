@@ -155,7 +155,8 @@ public final class Handover {
 
   /** Whether a step reaches the outermost instance, in every engine that holds it. */
   private boolean reachesOutermost(@Nullable Trigger trigger) {
-    return trigger == null || ((old.mask(trigger) & ~old.levels()[0]) == 0 && changes(old, trigger));
+    return trigger == null
+        || ((old.mask(trigger) & ~old.levels()[0]) == 0 && changes(old, trigger));
   }
 
   /** Whether a failing line that starts a round may leave the new text out of step. */

@@ -85,8 +85,8 @@ final class Lockstep {
   /** Does the same, but lets the past decide whether this very step fails. */
   boolean endsAlike(int state, Transition line, @Nullable Trigger trigger) {
     return results(state, line, trigger)
-        .filter(all ->
-            all.stream().map(each -> List.of(each.state, each.sets)).distinct().count() == 1)
+        .filter(
+            all -> all.stream().map(each -> List.of(each.state, each.sets)).distinct().count() == 1)
         .isPresent();
   }
 

@@ -89,7 +89,7 @@ final class Cases {
   boolean mayBeEarlierTexts(long fromNs) {
     return fromNs < shape.version.fromNs()
         && rows.program().rulesNamed(shape.version.name()).stream()
-        .anyMatch(other -> other.index() < shape.version.index());
+            .anyMatch(other -> other.index() < shape.version.index());
   }
 
   /** Whether any stored case bears on a binding itself. */

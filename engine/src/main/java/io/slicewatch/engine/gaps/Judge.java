@@ -145,7 +145,8 @@ final class Judge implements Case.TimerListener {
       doubt.straying = doubt.straying.owing(-1);
       return Ruling.asInRow(outcome);
     }
-    Cause hidden = Objects.requireNonNullElse(ruling.cause(), new Cause(Cause.ALL_TYPES, timeNs, timeNs));
+    Cause hidden =
+        Objects.requireNonNullElse(ruling.cause(), new Cause(Cause.ALL_TYPES, timeNs, timeNs));
     return doubt.straying.isOnlyHastened() && cases.canOnlyHaveHastened(hidden, timeNs)
         ? Ruling.asInRow(outcome)
         : ruling;

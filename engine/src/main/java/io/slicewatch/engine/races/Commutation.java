@@ -221,7 +221,8 @@ final class Commutation {
   }
 
   boolean commuteInEachState(int trigger, int other) {
-    return IntStream.range(0, text.states().size()).allMatch(state -> commute(trigger, other, state));
+    return IntStream.range(0, text.states().size())
+        .allMatch(state -> commute(trigger, other, state));
   }
 
   boolean commuteRoughly(int trigger, int other, int state) {
@@ -229,7 +230,9 @@ final class Commutation {
         || state == Glimpse.FROZEN
         || (isSum(trigger, state)
             && commutingSums
-                .computeIfAbsent(state * sumTargets.length + trigger, _ -> sumsLike(trigger, rule.writtenState(state)))
+                .computeIfAbsent(
+                    state * sumTargets.length + trigger,
+                    _ -> sumsLike(trigger, rule.writtenState(state)))
                 .get(other));
   }
 

@@ -212,7 +212,14 @@ final class Orders {
     boolean mayMultiply =
         instance.variables() == null
             && steps.timersStartTimers
-            && steps.rule.written().states().get(steps.rule.writtenState(instance.state())).after().size() > 1;
+            && steps
+                    .rule
+                    .written()
+                    .states()
+                    .get(steps.rule.writtenState(instance.state()))
+                    .after()
+                    .size()
+                > 1;
     if (!instance.hasOpenTimer() && !mayMultiply) {
       return steps.timer(scenario, level, instance.deadline(), racing);
     }

@@ -46,7 +46,8 @@ final class ScenarioSteps {
         IntStream.range(0, rule.stateCount())
             .mapToObj(state -> rule.timer(state).lines())
             .flatMap(Arrays::stream)
-            .anyMatch(line -> line.target() >= 0 && rule.timer(rule.writtenState(line.target())).exists());
+            .anyMatch(line ->
+                line.target() >= 0 && rule.timer(rule.writtenState(line.target())).exists());
     this.hasRoughSums = commutation.hasRoughSums();
     this.declared = rule.variables();
     this.glimpse = glimpse;

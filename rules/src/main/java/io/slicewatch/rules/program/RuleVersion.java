@@ -79,7 +79,8 @@ public final class RuleVersion {
             !next.pastGapTypes.isEmpty()));
     Rule widened =
         handovers.values().stream().anyMatch(Handover::addsStates)
-            ? Lingering.addTo(last, successors.firstEntry().getValue().texts.firstEntry().getValue())
+            ? Lingering.addTo(
+                last, successors.firstEntry().getValue().texts.firstEntry().getValue())
             : last;
     this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
     this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());

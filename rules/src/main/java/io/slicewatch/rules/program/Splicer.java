@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes what rule changes do to live instances into the rule's own lines, as conditions on the
- * time of the step. The result is an ordinary machine with the same variables and triggers, whose own
- * states come first. So rows, the scout and the reasoning about gaps need to know nothing of edits, and a step gives
- * the same result whenever it is run.
+ * time of the step. The result is an ordinary machine with the same variables and triggers, whose
+ * own states come first. So rows, the scout and the reasoning about gaps need to know nothing of
+ * edits, and a step gives the same result whenever it is run.
  */
 final class Splicer {
   private Splicer() {}
