@@ -5,7 +5,6 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -178,10 +177,12 @@ class OldDataFoldersTest {
               Map.of("event", "c", "k", "settled_for-0")));
       String rule = "\"rule\":\"settled_for\"";
 
-      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 1))
+      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 2))
           .extracting(v -> kindOf(v) + " " + v.path("binding").path("k") + v.path("message"))
           .containsExactlyInAnyOrder(
-              "suspect \"settled_for-1\"\"b after c\"", "violation \"settled_for-0\"\"c after b\"");
+              "inconclusive \"failures may be missing\"",
+              "suspect \"settled_for-1\"\"b after c\"",
+              "violation \"settled_for-0\"\"c after b\"");
     }
   }
 
@@ -203,7 +204,6 @@ class OldDataFoldersTest {
    * the rule has to say that it may have missed a failure.
    */
   @Test
-  @KnownBug("N24")
   void aRuleSaysThatAnOverlookedRoundMayHaveTimedOut() throws IOException {
     try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);

@@ -61,6 +61,15 @@ public final class RandomCase {
     return IntStream.range(first, first + Integer.getInteger("seeds", usually));
   }
 
+  /** The program, with its first rule replaced at a time by a text whose past is a gap. */
+  public Program replacedAt(long timeNs) {
+    RuleSet edited = RuleSet.compile(writer.declarations() + writer.rule("r0"));
+    return Program.of(
+        List.of(
+            AppliedRules.always(rules), new AppliedRules(edited, timeNs, edited.events().keySet())),
+        program.seed());
+  }
+
   /** The time of some event. */
   public long someTimeNs() {
     return trace.get(random.nextInt(trace.size())).timeNs();

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** How each node measures its clock against the leader's, and the leader its own against theirs. */
 public sealed interface ClockMessage extends Message {
@@ -17,8 +18,15 @@ public sealed interface ClockMessage extends Message {
    * @param earliestNs a cluster time that the sender knows to be past, or 0
    * @param leapNs how much of that rests on a leap of its clock that nobody has borne out
    * @param pushedNs how far a reading has just moved its clock ahead, though that had shown no stop
+   * @param vote what a sender that has no time yet takes it to be
    */
-  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs)
+  record Probe(
+      long bootId,
+      long sentNs,
+      long earliestNs,
+      long leapNs,
+      long pushedNs,
+      @Nullable ClockVote vote)
       implements ClockMessage {}
 
   /**

@@ -14,6 +14,7 @@ import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
@@ -45,8 +46,8 @@ final class RelayRoutes {
   }
 
   private Answer time() {
-    ClusterClock clock = clock();
-    return cluster.withNodes(Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs())));
+    ClockReading now = clock().reading(0, clock().nowNs());
+    return cluster.withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())));
   }
 
   private Answer relay(Call call) {
