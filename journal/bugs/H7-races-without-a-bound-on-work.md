@@ -4,13 +4,24 @@ State: partly fixed
 
 **Found by** models, with a seeded search, under load and by trying the documented limits.
 
-**How it showed.** One post of 12,000 lines hung the cluster, and so did 384 racing events a second on one parent. One trace of 60 events took 143 s.
+**How it showed.** One post of 12,000 lines hung the cluster, and so did 384 racing events a second on one parent. One trace of 60 events took 143 s. Simulator seeds 72000201, 93000544 and 93000731 took minutes.
 
-**Cause.** Each event was compared with every other in its bounds, each child of a racing parent was replayed alone, and nothing capped the scenarios of a slice.
+**Causes and fixes.**
 
-**Fix.** With L7 and V2: the search passes over runs of events that cannot race (`Rivals`), children that are alike share a replay, and a slice with too many scenarios becomes unknown.
+| Cause | Fix |
+|---|---|
+| Each event was compared with every other in its bounds | With L7 and V2, the search passes over runs of events that cannot race (`Rivals`) |
+| Each child of a racing parent was replayed alone | Children that are alike share a replay |
+| Nothing capped the scenarios of a slice | A slice with too many becomes unknown |
+| After a large race a timer may fire at any moment. If it starts itself, each round seemed able to end later than the last, so every event used up its 200,000 steps and was then left untried | A timer that fired before an event started the next by then. Such events are now tried, and those seeds take seconds |
+| A stretch's replays were one turn, which the shard's other rules waited for | A rule's replays stop after 500,000 steps, between any two moves, and go on in the next turn (`Hearing`). The rule stays at its cut, and slows intake only after 30 s, as in a storm |
 
-**Tests.** `LargeFamiliesTest`, `EveryTruthPropertyTest`. `CostOfRacesTest` has the known bug.
+Two traps in the last. A hearing that ends with no progress must be remembered, or the same search would start again for ever and never be shown more. And the end of a rule's earlier, interrupted stretch must not
+clear what the hearing has picked.
 
-**Left.** Children that have events of their own are each replayed with all of their parent's. A stretch's search is one turn, which the shard's other rules wait for.
-Simulator seed 72000201 once took 233 s, in `Orders.tryAll` among timers. It was not traced.
+**Tests.** `LargeFamiliesTest`, `CostOfRacesTest`, and `EveryTruthPropertyTest.norOnTurnsOrMemory`, which stops the replays every few steps.
+
+**Cost.** An adjourned rule holds a copy of its window, and its window is sorted again in each turn.
+
+**Left.** Only speed. Children that have events of their own are each replayed with all of their parent's, so the work is their product. That rule falls behind, and in the end slows intake. Sharing the moves between two of a child's own events
+would end that, and was not attempted. `CostOfRacesTest.aParentsRacesAreNotReplayedForEachBusyChild` is the known bug. Listing a racing parent's children, and storing what they have come to, is still one turn.

@@ -11,12 +11,19 @@ State: partly fixed
 **Fix.** Two parts, since whether an event overflows can depend on the instance.
 
 - If its fields overflow in some state with the variables' initial values, it is replayed as a writer that commutes with nothing (`ScenarioSteps.freezes`).
-- At an event's failure, each such test that may have come first is tried on the instance that the failing event met (`Margins.mayMeetOverflow`).
+- At a failure, each such test that may have come first is tried on the instance that the failing event or deadline met (`Margins.mayMeetOverflow`).
 
 **Rejected.** Taking every test with arithmetic for a writer. `time - last < 5s` is one, and more than 8 of them in a race would leave healthy keys in doubt.
 
-**Test.** `OverflowsInRacesTest`.
+**Tests.** `OverflowsInRacesTest`. `EveryTruthPropertyTest` has lost its excuse.
 
 **Cost.** A test with arithmetic is worked out twice where times have error bounds.
 
-**Left.** A test that overflows only through a variable's value, and only in another order or just after a deadline.
+**Left.** A test or a sum that overflows only through a variable's value, and only in another order than the trace's. Later failures of that binding are violations, though in that order it is frozen.
+It takes a stored value near the limit of its type. `OverflowsInRacesTest.alsoIfItTakesAVariableAndAnotherOrder` is the known bug. Three designs were worked out, and none was built:
+
+| Way | Why not |
+|---|---|
+| Make it a writer if it overflows with the trace's values | It misses a value that a racing event sets or overwrites. Bindings whose events commute are not replayed, so twins would differ by what else had picked one |
+| Mark the binding for good after the replay | The same difference, for the failures that race with the test |
+| Try each overlapping test in each scenario of each group, and add a frozen scenario | It is complete but for sums. All such tests near a pending writer must be stored with it, and one near no writer needs a move of its own. This is the one to build |

@@ -164,7 +164,7 @@ final class Checker {
     for (int rule = 0; rule < beforeNs.length; rule++) {
       long cutNs = Math.max(0, parts.cutNs(rule));
       lagNs = Math.max(lagNs, awaitsRacers(rule, frontiers) ? 0 : frontiers.ofRule(rule) - cutNs);
-      if (merging || cutNs < limitNs(rule, frontiers)) {
+      if (merging || (cutNs < limitNs(rule, frontiers) && !stormTurns.isInRaces(rule))) {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
         // A rule that did not move waits for the disk, whose reply brings another turn.
         more |= parts.cutNs(rule) > beforeNs[rule];

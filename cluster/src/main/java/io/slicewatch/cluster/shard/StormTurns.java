@@ -107,7 +107,12 @@ final class StormTurns {
 
   /** Whether a rule is held so far behind its frontier that the lanes should slow down. */
   boolean isOverwhelmed(int rule, long lagNs) {
-    return lagNs > EXCUSED_LAG_NS && holds(rule);
+    return lagNs > EXCUSED_LAG_NS && (holds(rule) || isInRaces(rule));
+  }
+
+  /** Whether a rule stays at its cut while its races are replayed, turn by turn. */
+  boolean isInRaces(int rule) {
+    return parts.isWhole() && parts.whole().races().isBusy(rule);
   }
 
   /** Whether a whole state can be saved now. If not, it can be once the present storms are over. */

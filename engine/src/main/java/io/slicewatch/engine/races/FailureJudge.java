@@ -54,9 +54,9 @@ final class FailureJudge {
   /** Whether a race that no replay follows may have spared a violation, or a gap's suspect. */
   boolean isUnsure(RuleRaces races, Verdict verdict) {
     Commutation commutation = races.commutation();
-    if (verdict.evidence().isEmpty()
-        || !(verdict.evidence().getLast() instanceof Evidence.Event)
-        || !(commutation.hasGuardsOnTimeOrVariables()
+    if (verdict.evidence().isEmpty() || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
+      return commutation.hasObserversThatCompute() && mayHaveFrozenInTime(races, verdict);
+    } else if (!(commutation.hasGuardsOnTimeOrVariables()
             || commutation.hasObserversThatCompute()
             || (commutation.hasWriters() && !partlyLate().isEmpty()))) {
       return false;
@@ -92,6 +92,14 @@ final class FailureJudge {
       }
     }
     return false;
+  }
+
+  /** Whether an observer that may have come before a deadline overflows on its instance. */
+  private boolean mayHaveFrozenInTime(RuleRaces races, Verdict timeout) {
+    Binding binding = Binding.of(races.rule(), timeout.binding());
+    InstanceState due = races.steps().read(engine, binding).own();
+    return due.deadlineNs() == timeout.timeNs()
+        && slice(races, binding).margins.mayMeetOverflow(due);
   }
 
   /** An event that can change an instance needs no such check: its late record is a gap there. */

@@ -243,14 +243,22 @@ final class Margins {
    * Whether an observer that may have come before an event overflows on the instance that it met.
    */
   boolean mayMeetOverflow(int index, InstanceState met) {
-    IntPredicate overflows =
-        i ->
-            steps.commutation.computes(slice.get(i).trigger())
-                && steps.overflows(slice.get(i), met);
     return met.isLive()
         && !isOfOneSource
         && triggers.stream().anyMatch(steps.commutation::computes)
-        && !unordered(index, i -> i > index && overflows.test(i), 1).isEmpty();
+        && !unordered(index, i -> i > index && overflows(i, met), 1).isEmpty();
+  }
+
+  /** The same for an instance's deadline. */
+  boolean mayMeetOverflow(InstanceState due) {
+    long lastNs = due.due().lastNs();
+    return IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1))
+        .anyMatch(i -> slice.get(i).span().firstNs() <= lastNs && overflows(i, due));
+  }
+
+  private boolean overflows(int index, InstanceState met) {
+    SliceEvent event = slice.get(index);
+    return steps.commutation.computes(event.trigger()) && steps.overflows(event, met);
   }
 
   /** Up to so many of the wanted events that are not known to come before or after one. */

@@ -287,7 +287,12 @@ public final class Races implements Lookahead, VerdictSink {
 
   /** Whether some rule's replays have been adjourned, so that another turn would get further. */
   public boolean isBusy() {
-    return adjourned.values().stream().anyMatch(hearing -> !hearing.isStuck());
+    return adjourned.keySet().stream().anyMatch(this::isBusy);
+  }
+
+  public boolean isBusy(int rule) {
+    Hearing hearing = adjourned.isEmpty() ? null : adjourned.get(rule);
+    return hearing != null && !hearing.isStuck();
   }
 
   private void startJudging(BitSet rules, FailureJudge judge) {

@@ -62,13 +62,6 @@ final class EveryTruthPropertyTest {
         .toList();
   }
 
-  /** An overflow freezes its instance and its copies, even in steps that are taken to commute. */
-  private static boolean isFrozen(Slice slice, List<Finding> findings) {
-    return findings.stream()
-        .filter(each -> !each.isViolation() && each.rule().equals(slice.rule))
-        .anyMatch(each -> slice.binding.entrySet().containsAll(each.binding().entrySet()));
-  }
-
   private static RuleVersion ruleOf(RacedTrace trace, Slice slice) {
     return trace.given.program.rulesNamed(slice.rule).getFirst();
   }
@@ -145,9 +138,6 @@ final class EveryTruthPropertyTest {
       Map<Slice, List<Finding>> truly = bySlice(findings);
       bySlice(violations(verdicts))
           .forEach((slice, violations) -> {
-            if (isFrozen(slice, findings)) {
-              return;
-            }
             List<Long> happenedNs =
                 truly.getOrDefault(slice, List.of()).stream()
                     .map(Finding::timeNs)

@@ -52,6 +52,14 @@ final class OverflowsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void alsoIfAVariableMakesItOverflowThere() {
+    emit(0, 1, "a", "open", Long.MAX_VALUE);
+    emit(10_001, 5, "b", "test", 1);
+
+    assertThat(failures(RULES)).containsExactly("suspect 10000");
+  }
+
+  @Test
   void soAreLaterFailuresIfItOverflowsOnlyInAnotherOrder() {
     emit(0, 1, "a", "open");
     emit(1000, 5, "a", "shut");
