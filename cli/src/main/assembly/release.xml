@@ -25,6 +25,7 @@
         <include>docs/**</include>
         <include>deploy/**</include>
         <include>examples/**</include>
+        <include>journal/**/*.md</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>

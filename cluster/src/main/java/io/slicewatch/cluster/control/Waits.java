@@ -73,6 +73,16 @@ final class Waits {
       waits.add(new Wait(lowDisks, "balancing waits for disk space on " + nodes(lowDisks), ""));
     }
     LogPlacement placement = new LogPlacement(map.members());
+    long together =
+        Range.of(map).stream()
+            .filter(range ->
+                range
+                    .runningHosts(map, proven)
+                    .anyMatch(hosts -> hosts.size() > 1 && placement.pairAmong(hosts).isEmpty()))
+            .count();
+    if (together > 0) {
+      waits.add(new Wait(List.of(), together + " shards have both twins on one machine", ""));
+    }
     long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
     if (thin > 0) {
       waits.add(new Wait(List.of(), thin + " logs have a part with fewer than two copies", ""));

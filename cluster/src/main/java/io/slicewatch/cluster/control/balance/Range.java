@@ -57,17 +57,24 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
 
   /** The same, counting only the copies with some IDs. */
   public long runningCopies(ClusterMap map, LongPredicate counted) {
-    List<PositionRange> running =
+    return runningHosts(map, counted).mapToLong(List::size).min().orElseThrow();
+  }
+
+  /** The nodes of those copies, once for each position at which they may become fewer. */
+  public Stream<List<Integer>> runningHosts(ClusterMap map, LongPredicate counted) {
+    List<ShardCopy> running =
         Stream.concat(copies.stream(), leaving.stream())
             .filter(copy -> copy.live() && map.isUp(copy.node()) && counted.test(copy.id()))
-            .map(Range::positionsOf)
             .toList();
-    // The count can fall only at the range's start, and just after the end of a copy.
-    return Stream.concat(Stream.of(positions.first()), running.stream().map(r -> r.last() + 1))
+    // That is at the range's start, and just after the end of a copy.
+    return Stream.concat(
+            Stream.of(positions.first()), running.stream().map(copy -> copy.lastPosition() + 1))
         .filter(positions::contains)
-        .mapToLong(position -> running.stream().filter(r -> r.contains(position)).count())
-        .min()
-        .orElseThrow();
+        .map(position ->
+            running.stream()
+                .filter(copy -> positionsOf(copy).contains(position))
+                .map(ShardCopy::node)
+                .toList());
   }
 
   /** Whether a split after this position leaves two ranges. */
