@@ -52,6 +52,10 @@ public final class ClusterAccess {
     return runtime.peers().hearsOtherRelease();
   }
 
+  List<Integer> refusers() {
+    return runtime.peers().refusers();
+  }
+
   long clusterId() {
     return runtime.peers().clusterId();
   }

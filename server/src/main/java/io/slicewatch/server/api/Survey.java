@@ -38,6 +38,7 @@ record Survey(
     Reply.NodeView view,
     ClusterMap map,
     boolean hearsOtherRelease,
+    List<Integer> refusers,
     @Nullable ControllerStatus controller,
     Map<Integer, ProcessStatus> processes,
     Map<Integer, LaneStatus> lanes,
@@ -75,13 +76,13 @@ record Survey(
     map.shards()
         .forEach(
             copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
-    return collect(view, map, cluster.hearsOtherRelease(), questions);
+    return collect(view, map, cluster, questions);
   }
 
   private record Question(Address to, CompletableFuture<Message> reply) {}
 
   private static Survey collect(
-      Reply.NodeView view, ClusterMap map, boolean hearsOtherRelease, List<Question> questions) {
+      Reply.NodeView view, ClusterMap map, ClusterAccess cluster, List<Question> questions) {
     ControllerStatus controller = null;
     VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
@@ -102,7 +103,17 @@ record Survey(
       }
     }
     return new Survey(
-        view, map, hearsOtherRelease, controller, processes, lanes, feeds, logs, shards, verdicts);
+        view,
+        map,
+        cluster.hearsOtherRelease(),
+        cluster.refusers(),
+        controller,
+        processes,
+        lanes,
+        feeds,
+        logs,
+        shards,
+        verdicts);
   }
 
   /** Null if the lane accepts events. */

@@ -14,6 +14,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,8 @@ final class Waits {
   static final String OTHER_RELEASE =
       "some nodes run another release, which cannot work with this one. Restart them on the newer release";
 
+  private static final String REFUSER =
+      "something runs at the address of node %d, but refuses this node. If it is that node on another release, it is not gone: restart it on the newer one";
   private static final int MAX_SOURCES = 20;
   private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
@@ -67,6 +70,16 @@ final class Waits {
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
     if (waits.isEmpty()) {
       addLag(waits, survey);
+    } else if (!survey.refusers().isEmpty()) {
+      waits.replaceAll(wait ->
+          Collections.disjoint(wait.nodes(), survey.refusers())
+              ? wait
+              : Wait.onNodes(wait.reason(), wait.nodes(), ""));
+      survey
+          .refusers()
+          .reversed()
+          .forEach(
+              node -> waits.addFirst(Wait.onNodes(REFUSER.formatted(node), List.of(node), "")));
     }
     return waits.stream().distinct().toList();
   }

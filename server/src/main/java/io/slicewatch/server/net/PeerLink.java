@@ -40,6 +40,9 @@ final class PeerLink {
   private static final long RETRY_MS = 100;
   private static final int WRITE_BYTES = 256 << 10;
 
+  private static final long REFUSAL_NS = 2_000_000_000L;
+  private static final int LEAST_REFUSALS = 3;
+
   private final PeerHello hello;
   private final Peers peers;
   private final IoLoop loop;
@@ -48,6 +51,8 @@ final class PeerLink {
   private final AtomicBoolean drainDue = new AtomicBoolean();
   private @Nullable Channel channel;
   private boolean connecting;
+  private volatile long greetedNs;
+  private volatile int refusals;
   private boolean draining;
 
   PeerLink(PeerHello hello, Peers peers, IoLoop loop) {
@@ -185,6 +190,7 @@ final class PeerLink {
     LocalUser user = peers.guard() != null ? LocalUser.TRUSTED : LocalUser.atOtherEndOf(open);
     if (user == LocalUser.TRUSTED) {
       channel = open;
+      greetedNs = System.nanoTime();
       Sockets.write(open, hello.with(peers.branch(), hello.to()).encode());
       drain();
     } else if (user == LocalUser.OTHER) {
@@ -198,7 +204,14 @@ final class PeerLink {
     }
   }
 
+  /** Whether the other end keeps taking connections, and closing them when it has the hello. */
+  boolean isRefused() {
+    return refusals >= LEAST_REFUSALS && System.nanoTime() - greetedNs < 2 * REFUSAL_NS;
+  }
+
   private void lost() {
+    boolean wasRefused = channel != null && System.nanoTime() - greetedNs < REFUSAL_NS;
+    refusals = wasRefused ? Math.min(refusals + 1, LEAST_REFUSALS) : 0;
     channel = null;
     for (Envelope.Encoded frame = queue.poll(); frame != null; frame = queue.poll()) {
       count(-frame.size());

@@ -337,6 +337,19 @@ public final class Peers implements AutoCloseable {
     return System.nanoTime() - otherReleaseNs < LIVE_FOR_NS;
   }
 
+  /**
+   * The members at whose address something runs that refuses this node. One of another release
+   * does, and stops calling when it has given this node up.
+   */
+  public List<Integer> refusers() {
+    return outgoing.entrySet().stream()
+        .filter(link -> link.getKey().traffic() == Traffic.CONTROL && link.getValue().isRefused())
+        .map(link -> link.getKey().node())
+        .filter(node -> node >= 0)
+        .sorted()
+        .toList();
+  }
+
   void warn(String problem) {
     if (System.nanoTime() - warnedNs >= WARNING_PAUSE_NS) {
       warnedNs = System.nanoTime();
