@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
@@ -12,6 +13,7 @@ import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -189,7 +191,8 @@ final class EveryTruthPropertyTest {
               slice.binding,
               trace.stamped,
               trace.endNs,
-              trigger -> !commutation.isObserver(rule.triggers().indexOf(trigger)));
+              trigger -> !commutation.isObserver(rule.triggers().indexOf(trigger)),
+              trigger -> version.route(rule.triggers().indexOf(trigger)).isReader());
       // A total that a failure has refused or reset in a race is afterwards known only roughly.
       long exactUntilNs =
           RacedTrace.ROUGH_TOTALS.contains(slice.rule)
@@ -226,5 +229,21 @@ final class EveryTruthPropertyTest {
       assertThat(whole.contains(verdict)).as(describe(trace, slice, whole, verdict)).isTrue();
     }
     assertThat(shaken).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @MethodSource("traces")
+  void norOnWhichShardGetsAReader(RacedTrace trace) {
+    List<Verdict> whole = trace.verdicts(trace.shards(1000).whole());
+    bySlice(whole.stream().map(EveryTruthPropertyTest::finding).toList()).keySet().stream()
+        .filter(slice -> ruleOf(trace, slice).routes().stream().anyMatch(Route::isReader))
+        .forEach(slice -> {
+          RuleVersion rule = ruleOf(trace, slice);
+          RacingShards cut =
+              trace.shards(3).cutInside(rule.index(), Binding.of(rule, slice.binding));
+          assertThat(trace.verdicts(cut))
+              .as(describe(trace, slice, whole, ""))
+              .containsExactlyInAnyOrderElementsOf(whole);
+        });
   }
 }

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources that post their own times, and logs that are relayed. */
 class OwnTimesTest {
@@ -392,6 +394,58 @@ class OwnTimesTest {
     assertThat(rig.notices).isEmpty();
     assertThat(rig.refusals).hasSize(1500);
     assertThat(rig.transcript).endsWith("refused k1499");
+  }
+
+  @Test
+  void theGapOfAMissingPostStartsAtTheLastPromiseAndNotAtTheLastEvent() {
+    Post.OwnTimes none = new Post.OwnTimes(0, rig.nowNs() - 1, false);
+    send(
+        new Posted(RULES)
+            .line("shop", "tick", "a", rig.nowNs(), Post.ABSENT, false)
+            .as(Post.Numbering.CLIENT, 1, 0, none));
+    rig.run(5000);
+    long promisedNs = rig.nowNs();
+    promiseAt(1, promisedNs);
+
+    promiseAt(2, rig.nowNs());
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+    promiseAt(2, rig.nowNs());
+    rig.run(2000);
+
+    assertThat(rig.notices)
+        .filteredOn(GapNotice.Stretch.class::isInstance)
+        .isNotEmpty()
+        .allMatch(notice -> ((GapNotice.Stretch) notice).gap().fromNs() == promisedNs + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-10_000, 3_000_000})
+  void anUnreadRecordWhoseTimestampCannotBeRightIsAGapSinceTheLastPromise(long offMs) {
+    long promisedNs = rig.nowNs();
+    Post promise = relayed(new Posted(RULES), 0, promisedNs, false);
+    send(promise);
+    long happenedNs = rig.nowNs();
+    long stampNs = happenedNs + offMs * MS;
+    Post.Loss unread = new Post.Loss(Gap.Reason.MALFORMED, List.of("tick"), stampNs, stampNs, true);
+
+    send(
+        new Post(
+            promise.schemas(),
+            promise.parts(),
+            promise.values(),
+            null,
+            new Post.Relay(1, 0, false, List.of(unread), Set.of(), null, null)));
+
+    assertThat(rig.notices)
+        .anyMatch(notice ->
+            notice instanceof GapNotice.Stretch stretch
+                && stretch.gap().fromNs() <= promisedNs + 1
+                && stretch.untilNs() >= happenedNs);
+  }
+
+  private void promiseAt(long sequence, long promiseNs) {
+    Post.Part part = part(new Post.OwnTimes(0, promiseNs, false), sequence);
+    send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
   }
 
   private void promise(long promiseNs, boolean closes) {
