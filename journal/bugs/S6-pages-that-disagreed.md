@@ -21,4 +21,11 @@ State: partly fixed
 A model then followed the runbooks to the letter on real processes, once each: install under TLS, tokens and keys, replacing and draining nodes, both upgrades, restores, `vouch` and "Two controllers". It found eleven untrue sentences.
 Nine came from [N120](N120-old-machine-at-the-same-address.md), N121, N122, N123 and N155. The other two were mended: the first table's advice on upgrades, and the unit file's comment on `--join`.
 
-**Left.** Not followed: systemd itself, `demo` from the archive, `drain --cancel`, and upgrades of Kafka, Node and Alertmanager. Backing up a whole cluster has no runbook. While nodes of two releases run, `status` advises an override of those of the other.
+**Two releases.** While nodes of two releases ran, `status` advised an override of those of the other. A node now notices a hello of its cluster in another version. It then lists only that wait, and refuses `override` and `vouch`.
+On real processes that was not enough: the older majority gave the upgraded node up, and stopped calling. So a node also notices a member's address that keeps closing its links right after the hello. It says so, and advises no command for that member.
+That is weaker evidence, since a proxy does the same, so it refuses nothing. `TwoReleasesTest` has both. Nodes of the older releases still give their own advice.
+
+**Backups.** The manual now has a runbook, which a model followed on real processes. Its first draft started every copy, and a hold whose capture came after the backup was a false violation, since no node can tell that from an outage.
+So it leaves one folder empty, which makes the lanes wait for a vouch, and the time since the backup a gap.
+
+**Left.** Not followed: systemd itself, `demo` from the archive, `drain --cancel`, and upgrades of Kafka, Node and Alertmanager. 

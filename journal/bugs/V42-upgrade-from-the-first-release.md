@@ -1,12 +1,12 @@
 # V42: after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that followed the runbooks on real processes.
 
 **Twins.** What becomes of a checkpoint of 0.1.0 depends on its cut, and twins' cuts differ. Now only one twin upgrades its checkpoint, and the other takes its
 state. The reproduction passes. `OldDataFoldersTest.twinsUpgradeOneOldCheckpointBetweenThem` tests only that it does so, since the stored folder did not
-show the difference. The cost is that the second twin waits for the first, for up to two minutes. After that it upgrades its own, and they may differ again.
+show the difference. The cost is that the second twin waits for the first, for up to two minutes. After that, or if the first twin's node is down, it upgrades its own.
 
 **The old command.** A page of verdicts had changed under the same media type. It is now version 2, and a request for version 1 gets an error that says to upgrade the
 command. `StoredVerdictsTest` covers it.
@@ -18,5 +18,7 @@ snapshot moves those instances there. Under a raised limit each of their events 
 Release baf7057 counted on and left no sign. So in its snapshots of such a version, every instance that has reached the first limit is moved, unless it began after a later change of rules.
 A run on real nodes through all three releases gave the right verdicts; no stored folder covers that path. The cost is needless suspects for those keys, if the limit is raised. `inspect` and evidence show the states `over` and `perhaps_over`. See also [N24](N24-upgrade-changes-a-meaning.md).
 
-**Left.** If the first twin takes over two minutes, the second upgrades its own checkpoint, and they may differ. No test shows that, or the difference itself: it needs a folder of 0.1.0 whose twins' cuts lie on
-either side of a step that the upgrade treats differently, and none was made in time.
+**If the second does not wait.** The first now asks it once for its state before it upgrades its own. And each state names the copy whose upgrade it stems from, in checkpoints and digests. If digests differ and so do those names, one twin takes
+the other's state, and nothing is reported. Equal digests make the names equal, so a later difference is reported as before. Both upgrades are right, and the twins agree within a digest's period.
+`ShardTest.ofTwinsThatEachUpgradedTheirOwnCheckpointOneTakesTheOthersState` gives a copy such a digest; no stored folder shows the difference itself. On real processes, the first script passes also when the first twins' node starts late.
+The cost is a number in a checkpoint's header and in a digest.

@@ -33,6 +33,8 @@ class RestoredNodeTest extends ClusterScenario {
       event hold(case: key)
       event capture(case: key)
       event bad(case: key)
+      event pay(case: key)
+      rule single per case { expect pay at most once in any 1h }
       rule opened per case { expect shut only after open within 1h }
       rule settled per case {
         state start { on hold -> held }
@@ -52,7 +54,7 @@ class RestoredNodeTest extends ClusterScenario {
   RestoredNodeTest() {
     super(new Shape(3, 3, 2, 6, 1L << 30, Duration.ofSeconds(30)), RULES);
     run(10_000);
-    source = connect("source", "open", "shut", "hold", "capture", "bad");
+    source = connect("source", "open", "shut", "hold", "capture", "bad", "pay");
     List<Integer> holders = cluster.map().log(0).open().holders();
     restored = world.host(holders.getFirst());
     lost = world.host(holders.getLast());
@@ -207,6 +209,40 @@ class RestoredNodeTest extends ClusterScenario {
         .extracting(v -> ((Evidence.Event) v.evidence().getLast()).source())
         .hasSize(SOURCES)
         .allMatch(name -> name.startsWith("new"));
+  }
+
+  @Test
+  void whatASourceKeptDuringTheWaitIsAcceptedAndJudged() {
+    chooseTheLaneOf("source");
+    FakeDisk.Image old = restored.disk().image();
+    run(8_000);
+    restore(old);
+    emit("bad", "kept");
+    run(15_000);
+    vouch();
+
+    assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("good kept"));
+  }
+
+  @Test
+  void anEventThatCopiesHeldAndItsSourceSendsAgainIsAppliedOnce() {
+    chooseTheLaneOf("source");
+    FakeDisk.Image old = restored.disk().image();
+    Application overdue = connect("overdue", "pay");
+    overdue.host().pause();
+    run(2_000);
+    Runnable undo = world.network().delayOneWay(source.host().id(), false, Duration.ofSeconds(4));
+    emit("pay", "once");
+    world.network().resetConnectionsOf(source.host());
+    restore(old);
+    undo.run();
+    overdue.host().resume();
+    vouch();
+
+    assertThat(violations()).isEmpty();
+    emit("pay", "once");
+    run(5_000);
+    assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("single once"));
   }
 
   /** Enough that each lane has some. */

@@ -109,6 +109,24 @@ class RestoredVerdictLogTest extends ClusterScenario {
     assertThat(storedCases()).containsOnlyOnceElementsOf(kept).containsOnlyOnceElementsOf(later);
   }
 
+  @Test
+  void aReaderGetsEveryLaterViolationWhenBothHoldersWereRestored() {
+    List<Host> pair = List.of(holder(0), holder(1));
+    List<FakeDisk.Image> old = pair.stream().map(host -> host.disk().image()).toList();
+    emit("lost", 200);
+    cluster.hosts().forEach(Host::losePower);
+    for (int i = 0; i < 2; i++) {
+      pair.get(i).disk().restore(old.get(i));
+      cluster.boot(pair.get(i));
+    }
+    run(10_000);
+    pair.forEach(this::vouch);
+
+    List<String> later = emit("later", 10);
+
+    assertThat(cases(subscriber.violations())).containsAll(later);
+  }
+
   private Host holder(int index) {
     return world.host(cluster.map().log(LogChain.VERDICTS).open().holders().get(index));
   }

@@ -23,6 +23,7 @@ public interface FeedMessage extends Message {
    * @param nextOffset the first entry that it lacks
    * @param ackedOffset what it has received below this no longer counts against the window
    * @param takenNs the lane's frontier as far as the copy has kept up with it
+   * @param judgedNs the latest cut of any of its rules
    */
   record Subscription(
       long copy,
@@ -33,7 +34,8 @@ public interface FeedMessage extends Message {
       long nextOffset,
       long ackedOffset,
       long windowBytes,
-      long takenNs) {}
+      long takenNs,
+      long judgedNs) {}
 
   /** All the subscriptions of one node. */
   record Subscribe(List<Subscription> subscriptions) implements FeedMessage {}

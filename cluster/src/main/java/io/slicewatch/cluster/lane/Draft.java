@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayDeque;
 
@@ -104,8 +106,35 @@ final class Draft implements RecordSink {
     state.note(note);
   }
 
+  /**
+   * After a loss, a shard that was away may have judged further than the lane goes on from, and
+   * would skip a notice placed there. So a gap that outlasts the loss is announced again after it.
+   */
   @Override
   public void gap(GapNotice notice) {
+    Loss loss = log.lastLoss();
+    long afterNs = loss == null ? Long.MIN_VALUE : loss.atNs() + 1;
+    if (notice instanceof GapNotice.Ended ended && ended.atNs() <= afterNs) {
+      write(new GapNotice.Ended(afterNs + 1, ended.gapId(), ended.untilNs(), ended.known()));
+      return;
+    }
+    write(notice);
+    if (notice instanceof GapNotice.Opened opened && opened.atNs() < afterNs) {
+      write(new GapNotice.Opened(afterNs, from(afterNs, opened.gap())));
+    } else if (notice instanceof GapNotice.Stretch stretch
+        && stretch.atNs() < afterNs
+        && stretch.untilNs() >= afterNs) {
+      write(
+          new GapNotice.Stretch(
+              afterNs, from(afterNs, stretch.gap()), stretch.untilNs(), stretch.lostEvents()));
+    }
+  }
+
+  private static Gap from(long fromNs, Gap gap) {
+    return new Gap(gap.id(), gap.source(), gap.types(), fromNs, gap.reason());
+  }
+
+  private void write(GapNotice notice) {
     writer.gap(notice);
     state.gap(notice);
   }

@@ -1,8 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -13,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class Lane implements LogOwner {
   private final Context context;
   private final NodeServices services;
-  private final ClusterMap map;
+
   private final int lane;
+  private ClusterMap map;
   private LaneState committed;
+  private @Nullable Resumption resumption;
   private @Nullable Primary primary;
   private @Nullable DetouredClients detoured;
 
@@ -47,7 +52,17 @@ public final class Lane implements LogOwner {
 
   @Override
   public void lead(Log log) {
-    primary = new Primary(context, services, map, lane, log, committed);
+    Loss loss = log.lastLoss();
+    if (loss != null && loss.endOffset() == log.committedEnd()) {
+      resumption = new Resumption(context, judgedNs -> serve(log, Math.min(judgedNs, loss.atNs())));
+    } else {
+      serve(log, null);
+    }
+  }
+
+  private void serve(Log log, @Nullable Long resumeNs) {
+    resumption = null;
+    primary = new Primary(context, services, map, lane, log, committed, resumeNs);
   }
 
   @Override
@@ -57,11 +72,19 @@ public final class Lane implements LogOwner {
       detoured.receive(from, frame);
     } else if (primary != null) {
       primary.receive(from, message);
+    } else if (message instanceof MapUpdate update) {
+      map = update.map();
+    } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
+      resumption.receive(subscribe, map);
     }
   }
 
   @Override
   public void resign() {
+    if (resumption != null) {
+      resumption.close();
+      resumption = null;
+    }
     if (detoured != null) {
       detoured.close();
       detoured = null;

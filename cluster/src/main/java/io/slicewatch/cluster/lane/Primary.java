@@ -7,7 +7,6 @@ import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
-import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
@@ -22,6 +21,7 @@ import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
@@ -91,7 +91,8 @@ final class Primary implements ClientListener {
       ClusterMap map,
       int lane,
       Log log,
-      LaneState committed) {
+      LaneState committed,
+      @Nullable Long resumeNs) {
     this.context = context;
     this.clock = services.clock();
     this.map = map;
@@ -108,9 +109,8 @@ final class Primary implements ClientListener {
     prompter = new Prompter(context, draft);
     gaps = new SourceGaps(draft, clock, context.random());
     marks = new ChangeMarks(context, services, lane);
-    Loss loss = log.lastLoss();
-    if (loss != null && loss.endOffset() == log.committedEnd()) {
-      passLoss(loss.atNs());
+    if (resumeNs != null) {
+      passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
@@ -149,8 +149,8 @@ final class Primary implements ClientListener {
   }
 
   /**
-   * Writes the first entry after a loss. Shards may have had any of what was lost, and each makes
-   * its own gap for the rest. So all time until then is over, and every type may have had events.
+   * Writes the first entry after a loss. Each shard makes its own gap for what it lacks of that.
+   * Here, the time that they have judged is over, and every type may have had events.
    */
   private void passLoss(long atNs) {
     LaneFrontier old = draft.state().frontier();

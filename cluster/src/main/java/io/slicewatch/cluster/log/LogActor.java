@@ -62,6 +62,7 @@ public final class LogActor implements Actor {
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
+  private long restoredEpoch = -1;
   private int foundingTicks;
   private Context.@Nullable Timer ticker;
   private @Nullable Replica replica;
@@ -87,6 +88,12 @@ public final class LogActor implements Actor {
     this.reader = new LogReader(site);
     this.forgotten = new ForgottenSegments(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
+  }
+
+  /** Says, before the start, that an operator has called this node's disk a restored copy. */
+  public LogActor onRestoredDisk(boolean isRestored) {
+    restoredEpoch = isRestored ? site.chain().open().epoch() : -1;
+    return this;
   }
 
   @Override
@@ -233,7 +240,7 @@ public final class LogActor implements Actor {
     if (epoch == Segment.FOUNDING) {
       foundIfDue();
     } else if (copy == null) {
-      restart = new Restart(site, this::tick);
+      restart = new Restart(site, epoch == restoredEpoch, this::tick);
     } else {
       auditor.wrote(epoch);
       replica =
@@ -312,13 +319,14 @@ public final class LogActor implements Actor {
       return;
     }
     if (restart != null) {
-      restart.peerEndsAt(fenced.end());
+      restart.heard(fenced);
       sealIfTrusted();
     } else if (replica != null) {
       fence(null);
     } else if (failover != null && fenced.restarted()) {
       // Still not done, perhaps for being cut off from the controller: let the other copy try.
-      site.send(site.peer(), new Fenced(epoch, failover.tail().end(), false));
+      site.send(
+          site.peer(), new Fenced(epoch, failover.tail().end(), false, failover.losesEntries()));
     }
   }
 

@@ -31,8 +31,9 @@ public sealed interface LogMessage extends Message {
    * The sender takes no more entries in this segment, and its copy ends here.
    *
    * @param restarted if so, the sender's disk may be old, and the segment longer
+   * @param restored whether an operator has said that it is
    */
-  record Fenced(long epoch, long end, boolean restarted) implements LogMessage {}
+  record Fenced(long epoch, long end, boolean restarted, boolean restored) implements LogMessage {}
 
   /** Asks a node's agent whether the node runs. */
   record Knock() implements LogMessage {}

@@ -16,11 +16,14 @@ final class Restart {
 
   private final LogSite site;
   private final long epoch;
+  private final boolean isRestored;
   private @Nullable Remains remains;
+  private boolean isPeerRestored;
   private long peerEnd = Long.MAX_VALUE;
   private int silentTicks;
 
-  Restart(LogSite site, Runnable recovered) {
+  Restart(LogSite site, boolean isRestored, Runnable recovered) {
+    this.isRestored = isRestored;
     this.site = site;
     this.epoch = site.chain().open().epoch();
     long firstOffset = site.chain().open().firstOffset();
@@ -43,8 +46,9 @@ final class Restart {
     return silentTicks >= ABSENT_TICKS;
   }
 
-  void peerEndsAt(long end) {
-    peerEnd = end;
+  void heard(Fenced peer) {
+    peerEnd = peer.end();
+    isPeerRestored = peer.restored();
     silentTicks = 0;
   }
 
@@ -52,14 +56,16 @@ final class Restart {
   void tick() {
     silentTicks = Math.min(silentTicks + 1, ABSENT_TICKS);
     if (remains != null) {
-      site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true));
+      site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true, isRestored));
     }
   }
 
   /** What to seal the segment with, or null while this copy may lack a committed entry. */
   @Nullable Remains trusted() {
-    if (remains == null || remains.tail().end() >= peerEnd) {
-      return remains;
+    if (remains == null) {
+      return null;
+    } else if (remains.tail().end() >= peerEnd) {
+      return new Remains(remains.head(), remains.tail(), isRestored && isPeerRestored);
     }
     Voucher voucher = site.voucher();
     if (voucher == null || !voucher.alone() || !missesPeer()) {

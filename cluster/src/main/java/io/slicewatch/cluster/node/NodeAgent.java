@@ -406,6 +406,7 @@ public final class NodeAgent implements Actor {
     vouchedFor.add(word.node());
     if (word.node() == self.id() && !link.hasLeader()) {
       wordForLogs = word;
+      supervisor.noteVouched(word.restored());
     }
   }
 

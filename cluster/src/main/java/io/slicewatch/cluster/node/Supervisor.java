@@ -40,6 +40,7 @@ final class Supervisor {
   private final Set<Address> running = new LinkedHashSet<>();
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
+  private boolean restored;
   private Context.@Nullable Timer sweeper;
   private Set<Address> kept = Set.of();
   private Set<String> unwanted = Set.of();
@@ -74,6 +75,11 @@ final class Supervisor {
     kept = Set.copyOf(actors);
   }
 
+  /** An operator's word for this disk, which the logs need as they start. */
+  void noteVouched(boolean asRestored) {
+    restored = asRestored && map == null;
+  }
+
   void follow(ClusterMap next) {
     map = next;
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
@@ -92,6 +98,7 @@ final class Supervisor {
       unwanted = Set.of();
     }
     wanted.forEach(context::spawn);
+    restored = false;
     followers.forEach(follower -> context.send(follower, update));
   }
 
@@ -116,9 +123,12 @@ final class Supervisor {
       if (log.candidates().contains(self)
           || log.segments().stream().anyMatch(s -> s.involves(self))) {
         int id = log.id();
+        boolean isRestored = restored;
         wanted.put(
             Address.log(self, id),
-            own -> new LogActor(own, services, next, id, later -> owner(own, later, id)));
+            own ->
+                new LogActor(own, services, next, id, later -> owner(own, later, id))
+                    .onRestoredDisk(isRestored));
       }
     }
     for (ShardCopy copy : next.shards()) {

@@ -78,7 +78,7 @@ final class Checker {
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
     }
-    this.intake = new Intake(home, offsets, () -> turnAfter(0), parts::foresee);
+    this.intake = new Intake(home, offsets, () -> turnAfter(0), parts);
   }
 
   void take(List<Delivery> deliveries) {
@@ -100,6 +100,11 @@ final class Checker {
     Loss loss = delivery.loss();
     if (intake.take(delivery) && loss != null) {
       allowFor(delivery.lane(), loss);
+      if (intake.holdsLost(delivery, loss)) {
+        // Their sources may send them again, and the lane cannot tell.
+        scouting.close();
+        intake.readAgain();
+      }
     }
   }
 

@@ -4,14 +4,13 @@ import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.node.HeapShare;
-import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.rules.program.Program;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
@@ -37,7 +36,7 @@ final class Intake {
 
   private final Home home;
   private final DiskSpill spill;
-  private final Consumer<GapNotice> notices;
+  private final Parts parts;
   private final Map<Integer, LaneInput> lanes = new TreeMap<>();
   private Inbox inbox;
   private Program program;
@@ -53,9 +52,9 @@ final class Intake {
   private boolean blocked;
 
   /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
-  Intake(Home home, Map<Integer, Long> offsets, Runnable loaded, Consumer<GapNotice> notices) {
+  Intake(Home home, Map<Integer, Long> offsets, Runnable loaded, Parts parts) {
     this.home = home;
-    this.notices = notices;
+    this.parts = parts;
     this.spill = new DiskSpill(home.context, home.folder(), loaded);
     this.change = home.change();
     this.program = home.program();
@@ -65,7 +64,7 @@ final class Intake {
 
   private Inbox newInbox() {
     Inbox empty = new Inbox(program, home.inputSources(), spill);
-    empty.onNotice(notices);
+    empty.onNotice(parts::foresee);
     limitCrowds(empty);
     return empty;
   }
@@ -116,6 +115,19 @@ final class Intake {
     return taken >= 0;
   }
 
+  /** Whether events are held here that came in entries which their lane has lost. */
+  boolean holdsLost(Delivery delivery, Loss loss) {
+    return delivery.fromOffset() > loss.fromOffset()
+        && inbox.lowestOffset(delivery.lane()) < delivery.fromOffset();
+  }
+
+  /** Lets go of all that is held, and asks the lanes for it again. */
+  void readAgain() {
+    lanes.values().forEach(lane -> lane.rewind(offset(lane)));
+    inbox.clear();
+    inbox = newInbox();
+  }
+
   /** See {@link Delivery#reliefNs}. */
   long reliefNs() {
     return reliefNs;
@@ -145,9 +157,7 @@ final class Intake {
             && lanes.values().stream().anyMatch(lane -> lane.isStoppedAt(commonNs));
     if (inbox.isDamaged()) {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
-      lanes.values().forEach(lane -> lane.rewind(offset(lane)));
-      inbox.clear();
-      inbox = newInbox();
+      readAgain();
     }
     long maxBytes = shareBytes + busyBytes();
     inbox.release(cutNs, maxBytes);
@@ -194,10 +204,12 @@ final class Intake {
   private void follow() {
     followedNs = home.context.monotonicNs();
     boolean urgent = false;
+    long judgedNs = parts.latestCutNs();
     Map<Integer, Subscription> byLane = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
-      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes(lane), blocked));
+      byLane.put(
+          lane.lane, lane.subscription(home.copy, change, windowBytes(lane), blocked, judgedNs));
     }
     tell(new ShardMessage.Following(home.copy.id(), byLane, urgent));
   }

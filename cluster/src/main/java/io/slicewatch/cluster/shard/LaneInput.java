@@ -128,7 +128,8 @@ final class LaneInput {
    *
    * @param blocked whether the copy has nothing to do because some lane, or a change, stands still
    */
-  Subscription subscription(ShardCopy copy, int change, long windowBytes, boolean blocked) {
+  Subscription subscription(
+      ShardCopy copy, int change, long windowBytes, boolean blocked, long judgedNs) {
     if (ackedOffset == nextOffset) {
       unackedBytes = 0;
     }
@@ -144,7 +145,8 @@ final class LaneInput {
         nextOffset,
         ackedOffset,
         windowBytes,
-        reportedNs);
+        reportedNs,
+        judgedNs);
   }
 
   long nextOffset() {

@@ -126,6 +126,18 @@ final class Parts {
     return cutNs;
   }
 
+  /** The latest time that any rule has judged, or 0. */
+  long latestCutNs() {
+    long latestNs = 0;
+    for (Engine engine : engines) {
+      for (int rule = 0; rule < engine.program().rules().size(); rule++) {
+        long cutNs = engine.cutNs(rule);
+        latestNs = cutNs == Engine.ABANDONED ? latestNs : Math.max(latestNs, cutNs);
+      }
+    }
+    return latestNs;
+  }
+
   /** How far a rule may go before the parts are one. */
   long limitNs(int rule) {
     return isWhole()

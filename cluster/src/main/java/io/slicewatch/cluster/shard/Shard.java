@@ -151,6 +151,9 @@ public final class Shard implements Actor {
       recovery.startFrom(twin);
     }
     if (running != null) {
+      recoverIfTrimmed(running);
+    }
+    if (running != null) {
       running.donations.expire();
       running.checkpoints.report();
       home.context.send(Address.agent(home.copy.node()), running.reports.load());

@@ -19,7 +19,7 @@ class SubscribersTest {
   private void subscribe(long copy, PositionRange range, long offset, long takenNs) {
     Subscription subscription =
         new Subscription(
-            copy, sessions++, range.first(), range.last(), 0, offset, offset, 1000, takenNs);
+            copy, sessions++, range.first(), range.last(), 0, offset, offset, 1000, takenNs, 0);
     subscribers.update(Address.agent(0), List.of(subscription), 0);
   }
 
