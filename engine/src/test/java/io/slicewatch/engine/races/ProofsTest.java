@@ -9,7 +9,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +47,6 @@ final class ProofsTest {
   }
 
   @Test
-  @KnownBug("V5")
   void aThirdSourceThatWasLiftedByAsMuchProvesNothing() {
     emit(TAG_NS + 100, "guard", "lock", TAG_NS);
     emit(TAG_NS + 100, "relay", "ping", TAG_NS);
