@@ -43,7 +43,6 @@ final class Waits {
   static final String OTHER_RELEASE =
       "some nodes run another release, which cannot work with this one. Restart them on the newer release";
 
-  
   private static final int MAX_SOURCES = 20;
   private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
@@ -74,17 +73,15 @@ final class Waits {
           Collections.disjoint(wait.nodes(), survey.refusers())
               ? wait
               : Wait.onNodes(wait.reason(), wait.nodes(), ""));
-      survey
-          .refusers()
-          .reversed()
-          .forEach(
-              node -> waits.addFirst(ofRefuser(node)));
+      survey.refusers().reversed().forEach(node -> waits.addFirst(ofRefuser(node)));
     }
     return waits.stream().distinct().toList();
   }
 
   private static Wait ofRefuser(int node) {
-    String reason = "something runs at the address of node %d, but refuses this node. If it is that node on another release, it is not gone: restart it on the newer one".formatted(node);
+    String reason =
+        "something runs at the address of node %d, but refuses this node. If it is that node on another release, it is not gone: restart it on the newer one"
+            .formatted(node);
     return Wait.onNodes(reason, List.of(node), "");
   }
 
