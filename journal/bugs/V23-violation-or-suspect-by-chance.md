@@ -40,4 +40,13 @@ The claim only hid the suspect. With no scout the step was still a suspect, so i
 
 `GapScenariosTest.movingEventsThatOnlyReadLeavesLaterStepsExact` demanded a suspect for an event inside a `clock` gap, but gave the gap to another source. It now gives it to the event's own.
 
-**Left.** News that nobody was waiting for, such as a newcomer's late event, can be placed before a step that the scout has reported. The violation is then withdrawn if the news could have averted it, and otherwise the claim keeps the suspect out.
+**The oracle.** `SCOUT_AGREES` is strict again, and stricter than at first: no copy may publish a suspect of a step that a scout has called a violation, in either order and whatever the gap. That found four old seeds, three of which were
+holes in the first form of `Unmoved`: two steps in one nanosecond, a gap that starts within a deadline's bound, and a `delayed` gap, which it had taken to hold every type. None of 750 new seeds had shown any.
+
+Three tests had put only `hold` in a `delayed` gap, and demanded suspects of failures that no hold can change. Their gaps now hold `capture`, or their `close` lies in the gap, and they expect what they did.
+
+**Left.** The scout's violation is true in each of these, and the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
+
+- The overdue source turns out to have a `clock` gap, and an event of it races with a step of that very binding. Seed 61000244 shows it.
+- It has a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not.
+- News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it.

@@ -179,6 +179,14 @@ final class Case {
     }
   }
 
+  /**
+   * Whether an event may have come before one of its late ones. The search for races cannot tell,
+   * since it may have let go of events that old.
+   */
+  boolean racesWithLate(Occasion.Event event) {
+    return !drops.isEmpty() && event.earliestNs() < leeway.lateNs();
+  }
+
   /** Notes an event that is taken while astray, or that makes it so. */
   void strayThrough(Occasion.Event event) {
     straying = event.hasErrorBound() ? straying.until(event.latestNs()) : straying;

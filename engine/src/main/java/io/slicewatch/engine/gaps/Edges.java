@@ -141,9 +141,10 @@ final class Edges {
     }
   }
 
-  /** Whether an event may have met another instance than the trace's order gives it. */
-  boolean hasRaced(Binding binding, Occasion.Event event) {
-    return hasRacer(binding, event) || races().meetsOthers(event.id(VIOLATION, binding));
+  /** Whether a step may have met another instance than the trace's order gives it. */
+  boolean hasRaced(Binding binding, Occasion step) {
+    return (step instanceof Occasion.Event event && hasRacer(binding, event))
+        || races().meetsOthers(step.id(VIOLATION, binding));
   }
 
   private boolean hasRacer(Binding binding, Occasion.Event event) {
@@ -159,11 +160,12 @@ final class Edges {
   /**
    * Has a case take an event, and then allows for the other orders of that and its rivals.
    *
-   * @param hasRival whether it has one among the events of its own binding's slice
+   * @param hasKnownRival whether it has one among the events of its own binding's slice
    */
-  void inAnyOrder(Case doubt, Occasion.Event event, boolean hasRival, Runnable step) {
+  void inAnyOrder(Case doubt, Occasion.Event event, boolean hasKnownRival, Runnable step) {
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
+    boolean hasRival = hasKnownRival || (shape.isWriter(trigger) && doubt.racesWithLate(event));
     // A child's event is not in its parent's slice.
     boolean isAfterChilds =
         !shape.isFull(trigger)
@@ -262,8 +264,7 @@ final class Edges {
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs) ? saving(timeNs, latestNs(binding, step)) : List.of();
     if (!coming.isEmpty()
-        && !races().meetsOthers(step.id(VIOLATION, binding))
-        && !(step instanceof Occasion.Event event && hasRacer(binding, event))) {
+        && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
     }
     for (Stretch gap : coming) {
@@ -280,11 +281,7 @@ final class Edges {
 
   /** The time by which a failure had truly happened, at this step or at one that races with it. */
   long failedByNs(Binding binding, Occasion step) {
-    boolean races =
-        step instanceof Occasion.Event event
-            ? hasRaced(binding, event)
-            : races().meetsOthers(step.id(VIOLATION, binding));
-    return races ? Value.later(step.timeNs(), MOST_OVERHANG_NS) : latestNs(binding, step);
+    return hasRaced(binding, step) ? Value.later(step.timeNs(), MOST_OVERHANG_NS) : latestNs(binding, step);
   }
 
   private long latestNs(Binding binding, Occasion step) {

@@ -154,7 +154,7 @@ final class Judge implements Case.TimerListener {
 
   /** Notes if an event that follows a drop, or is one, may have come in another order. */
   void noteRace(Case doubt, Occasion.Event event) {
-    if (!doubt.straying.hasRaced() && edges.hasRaced(doubt.binding, event)) {
+    if (!doubt.straying.hasRaced() && (doubt.racesWithLate(event) || edges.hasRaced(doubt.binding, event))) {
       doubt.straying = doubt.straying.raced();
     }
   }
@@ -310,19 +310,27 @@ final class Judge implements Case.TimerListener {
       Decision exact =
           new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
       Decision decided = decision == null ? exact : decision;
-      if (sparing == null && isUnmoved(decided, binding, step)) {
+      if (isUnmoved(decided, sparing, binding, step)) {
         decided = exact;
+        sparing = null;
       }
       carryOut(decided, binding, afterDrops(violation, decided), step, sparing);
     }
   }
 
-  private boolean isUnmoved(Decision decision, Binding binding, Occasion step) {
+  private boolean isUnmoved(
+      Decision decided, Edges.@Nullable Sparing sparing, Binding binding, Occasion step) {
+    Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     Cause cause = decision.cause();
-    return decision.kind() == Ruling.Kind.HELD_BACK
-        && decision.drops().isEmpty()
-        && cause != null
-        && Unmoved.failsAnyway(cases, binding, step, cause);
+    if (decision.kind() != Ruling.Kind.HELD_BACK
+        || !decision.drops().isEmpty()
+        || cause == null
+        || edges.hasRaced(binding, step)) {
+      return false;
+    }
+    List<Stretch> gaps = new ArrayList<>(cases.timeline.blamedFor(cause, Integer.MAX_VALUE));
+    gaps.addAll(sparing == null ? List.of() : sparing.coming());
+    return Unmoved.failsAnyway(cases, binding, step, gaps);
   }
 
   /** Shows that dropped events had made the true instance other than the one in the evidence. */

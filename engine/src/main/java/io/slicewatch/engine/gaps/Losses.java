@@ -109,9 +109,9 @@ final class Losses {
 
   /** An event that may have come before a late one settles nothing that the late one left open. */
   void allowForLateEventsAround(Case doubt, Occasion.Event event) {
-    if (!doubt.drops.isEmpty() && event.earliestNs() < doubt.leeway.lateNs()) {
+    if (doubt.racesWithLate(event)) {
       admit(doubt, cases.shape().mask(event.route().trigger()), false);
-    }
+      }
   }
 
   /** Takes an event with known keys whose time has already been judged. */

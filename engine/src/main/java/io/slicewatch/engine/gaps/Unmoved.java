@@ -15,37 +15,35 @@ import java.util.List;
 final class Unmoved {
   private Unmoved() {}
 
-  /** Asks about a row's failure, while the row is still as the step met it. */
-  static boolean failsAnyway(Cases cases, Binding binding, Occasion step, Cause hidden) {
-    List<Stretch> gaps = cases.timeline.blamedFor(hidden, Integer.MAX_VALUE);
-    if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))
-        || gaps.stream()
-            .anyMatch(gap -> mayMoveAll(gap.gap()) || mayHaveMoved(gap, step, Gap.Reason.CLOCK))) {
-      return false;
-    }
+  /** Asks about a row's failure and all gaps that bear on it, while the row is as the step met it. */
+  static boolean failsAnyway(Cases cases, Binding binding, Occasion step, List<Stretch> gaps) {
     RuleShape shape = cases.shape();
     boolean isDelayed = gaps.stream().anyMatch(gap -> mayHaveMoved(gap, step, Gap.Reason.DELAYED));
-    if (isDelayed && shape.readsTime) {
+    if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))
+        || (isDelayed && shape.readsTime)
+        || gaps.stream()
+            .anyMatch(gap -> mayMoveAll(gap.gap()) || mayHaveMoved(gap, step, Gap.Reason.CLOCK))) {
       return false;
     }
     long types = 0;
     long fromNs = Long.MAX_VALUE;
     for (Stretch gap : gaps) {
-      // Until a lane knows which posts were delayed, it may be any.
-      boolean isDelay = gap.gap().reason() == Gap.Reason.DELAYED;
-      long bits = shape.writerBits(isDelay ? shape.version.eventNames() : gap.gap().types());
+      long bits = shape.writerBits(gap.gap().types());
       types |= bits;
-      fromNs = bits == 0 ? fromNs : Math.min(fromNs, gap.gap().fromNs());
+      fromNs = bits == 0 && !isDelayed ? fromNs : Math.min(fromNs, gap.gap().fromNs());
     }
-    Instance row = shape.isFlat() && types != 0 ? cases.rowOf(binding) : null;
+    if (types == 0 && !isDelayed) {
+      return true;
+    }
+    // A stored case may rest on what the gaps did to an instance that only another order had.
+    Instance row = shape.isFlat() && !cases.concern(binding) ? cases.rowOf(binding) : null;
     if (row == null) {
-      return types == 0;
+      return false;
     }
-    long knownNs = Times.plus(fromNs, -row.story().worstErrorNs());
-    long earliestNs = step instanceof Occasion.Event event ? event.earliestNs() : step.timeNs();
-    long lastNs = Math.max(row.story().enteredNs(), row.story().changedNs());
-    return row.story().openedNs() < knownNs
-        && (isDelayed ? lastNs < knownNs : lastNs + row.story().worstErrorNs() <= earliestNs)
+    Instance.Story story = row.story();
+    long knownNs = Times.plus(fromNs, -story.worstErrorNs());
+    return story.openedNs() < knownNs
+        && !(isDelayed && Math.max(story.enteredNs(), story.changedNs()) >= knownNs)
         && cases
             .presumption
             .under(types, Standing.stateKnownBefore(row, knownNs), 0, step.timeNs())

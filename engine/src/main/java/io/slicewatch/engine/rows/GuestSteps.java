@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Interest;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class GuestSteps {
   private boolean hasLeftAny;
   private boolean hasTakenAny;
   private boolean wasAllowed;
+  private Interest interest = Interest.IDLE;
 
   /** The guest's matches that the host has yet to pass. */
   private int next;
@@ -35,7 +37,8 @@ final class GuestSteps {
   }
 
   /** Starts on new matches. Unless it is {@code allowed} to take some, all are left. */
-  void start(Matches matches, boolean allowed) {
+  void start(Matches matches, boolean allowed, Interest watched) {
+    interest = watched;
     int rule = guest.table.run.index;
     wasAllowed = allowed;
     hasTakenAny = false;
@@ -92,7 +95,7 @@ final class GuestSteps {
   void step(MatchedBlock matched, long hostMatch, int ref, long row, long annex, Frame frame) {
     int hash = matched.hash(hostMatch);
     Plan plan = planFor(matched, hostMatch, hash);
-    if (plan == null) {
+    if (plan == null || interest.inUntraced(plan.trigger, guest.state)) {
       return;
     }
     Line first = plan.firstLines[guest.state];

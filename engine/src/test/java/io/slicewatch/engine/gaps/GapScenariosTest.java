@@ -52,11 +52,20 @@ class GapScenariosTest extends Scenarios {
   })
   void movingEventsThatOnlyReadLeavesLaterStepsExact(Gap.Reason reason, String type, String later) {
     Gap gap = new Gap(GAP, "app", List.of(type), at(20), reason);
-    trace.close(1, "a").notice(new Stretch(at(20), gap, at(40)));
+    trace.notice(new Stretch(at(20), gap, at(40))).close(25, "a");
     trace.hold(35, "a", "h").hold(500, "a", "i");
 
     assertThat(verdicts(CLOSED))
         .containsExactlyInAnyOrder("* 20 inconclusive", "a 35 inconclusive", "a 500 " + later);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hold, 1, new hold on a closed account", "hold, 25, inconclusive", "reopen, 1, inconclusive"})
+  void aDelayedPostFailsIfItMetOneStateAllThroughTheDelay(String type, int closed, String verdict) {
+    Gap gap = new Gap(GAP, "http", List.of(type), at(20), Gap.Reason.DELAYED);
+    trace.notice(new Stretch(at(20), gap, at(40))).close(closed, "a").hold(35, "a", "h");
+
+    assertThat(verdicts(CLOSED)).containsExactlyInAnyOrder("* 20 inconclusive", "a 35 " + verdict);
   }
 
   @ParameterizedTest
@@ -195,7 +204,7 @@ class GapScenariosTest extends Scenarios {
 
   @Test
   void aDelayedGapWhoseKeysAreKnownLeavesOtherKeysExact() {
-    Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+    Gap delay = new Gap(GAP, "http", List.of("capture"), at(5), Gap.Reason.DELAYED);
     KeyHashes posted = KeyHashes.of(IntStream.of(KeyHashes.hash(Keys.pack("late"), 0)));
     trace.hold(0, "a", "early").notice(new Stretch(at(5), delay, at(35)));
     trace.hold(20, "b", "late").hold(21, "c", "other");
@@ -243,7 +252,7 @@ class GapScenariosTest extends Scenarios {
       trace.hold(0, "a", "other" + i).hold(0, "a", "posted" + i);
     }
     for (int id = 1; id <= gaps; id++) {
-      Gap delay = new Gap(id, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+      Gap delay = new Gap(id, "http", List.of("capture"), at(5), Gap.Reason.DELAYED);
       trace.notice(new Stretch(at(id > 32 ? 25 : 5), delay, at(id > 32 ? 26 : 10)));
     }
     for (int wait = 0; wait < waits; wait++) {

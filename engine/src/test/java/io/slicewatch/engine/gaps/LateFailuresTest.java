@@ -131,7 +131,8 @@ class LateFailuresTest extends Scenarios {
         door(
             """
             var total: int = 0
-            state start { on hold set total = total + amount }
+            state start { on hold set total = amount -> open }
+            state open  { on hold set total = total + amount }
             """);
     silence(5, 60);
     for (int second = 6; second <= 7; second++) {
@@ -139,7 +140,7 @@ class LateFailuresTest extends Scenarios {
     }
     trace.hold(10, "a", "h").arrivingAt(60);
 
-    assertThat(verdicts("r")).contains("a 7 inconclusive");
+    assertThat(run()).flatMap(Verdict::gaps).extracting(Verdict.Gap::cause).containsOnly("silent", "late");
   }
 
   private static Program door(String states) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -376,7 +375,6 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("V18")
   void alsoIfNobodyKnewThatItsSourceWasSilent() {
     emit(0, 0, "guard", "lock");
     emit(5000, 0, "guard", "unlock");

@@ -38,7 +38,7 @@ public enum Invariant {
   PROGRESS,
   /** No actor throws. */
   NO_CRASH,
-  /** No violation that the scout reports is followed in the log by a suspect of its step. */
+  /** No copy calls inconclusive a step that a scout has called a violation. */
   SCOUT_AGREES;
 
   /** A run has broken an invariant. */

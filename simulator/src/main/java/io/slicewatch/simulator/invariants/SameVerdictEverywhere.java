@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
+import java.util.Objects;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -21,14 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Compares what every copy publishes under an ID with what the first did. After news that was told
- * late, an engine may doubt what a scout has reported, and then the log must leave that suspect
- * out.
- */
+/** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
-  private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
-
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
 
   /** For the IDs that a step would have as inconclusive, the violation that it was at once. */
@@ -78,12 +73,13 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (VerdictId doubt : doubts) {
       Verdict other = published.get(doubt);
       Verdict violation = contradictions.get(doubt);
-      if (other != null && violation != null) {
-        Invariant.SAME_VERDICT_EVERYWHERE.require(
-            violation.decidedNs() < violation.timeNs() && hangsOnLateNews(other),
+      if (violation != null) {
+        boolean isScouts = violation.decidedNs() < violation.timeNs();
+        (isScouts ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE).require(
+            other == null,
             () ->
                 "a step is both a violation, decided at %d, and inconclusive: %s"
-                    .formatted(violation.decidedNs(), other.toJson()));
+                    .formatted(violation.decidedNs(), Objects.requireNonNull(other).toJson()));
       }
     }
   }
@@ -92,20 +88,12 @@ public final class SameVerdictEverywhere implements Network.Observer {
     return one.decidedNs() >= other.decidedNs() ? one : other;
   }
 
-  private static boolean hangsOnLateNews(Verdict verdict) {
-    return verdict.suspect()
-        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
-  }
-
   public void checkStoredOnce(List<Verdict> stored) {
     Set<VerdictId> ids = new HashSet<>();
     for (Verdict verdict : stored) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           ids.add(verdict.id()), () -> "stored twice: " + verdict.toJson());
-      Verdict violation = contradictions.get(verdict.id());
-      Invariant.SCOUT_AGREES.require(
-          violation == null || !ids.contains(violation.id()),
-          () -> "a suspect follows its step's violation: " + verdict.toJson());
+      
     }
   }
 

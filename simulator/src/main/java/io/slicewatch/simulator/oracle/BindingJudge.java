@@ -150,12 +150,16 @@ final class BindingJudge {
     }
   }
 
-  /** Only a violation is withdrawn, and only if its slice lost an event that could be earlier. */
-  void checkWithdrawals() {
+  /**
+   * Only a violation is withdrawn, and only if its slice lost an event that could be earlier.
+   *
+   * @param lateNs the earliest time of one that was accepted, but late for a part of its bound
+   */
+  void checkWithdrawals(long lateNs) {
     for (Verdict verdict : verdicts) {
       Invariant.NO_NEEDLESS_DOUBT.require(
           verdict.withdraws() == null
-              || (verdict.timeNs() >= noLaterThan(Math.min(lossNs, gaps.toldLateFromNs()))
+              || (verdict.timeNs() >= noLaterThan(Math.min(Math.min(lossNs, lateNs), gaps.toldLateFromNs()))
                   && verdicts.stream()
                       .anyMatch(
                           other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
@@ -173,7 +177,11 @@ final class BindingJudge {
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
         Races.certainFailures(version, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))
-            .forEach(timeNs -> certain.add(around(timeNs)));
+            .stream()
+            .map(this::around)
+            // A rule that is removed forgets what a gap still holds back.
+            .filter(window -> window.untilNs() < touchedFromNs || !isHeldAtRemoval(version, window))
+            .forEach(certain::add);
       }
     }
     certain.removeIf(window -> window.untilNs() > untilNs);
@@ -197,6 +205,13 @@ final class BindingJudge {
                           window,
                           context((window.fromNs() + window.untilNs()) / 2)));
     }
+  }
+
+  private boolean isHeldAtRemoval(Version version, Window window) {
+    return version.removedNs != Long.MAX_VALUE
+        && verdicts.stream()
+            .filter(verdict -> verdict.suspect() && window.holds(verdict.timeNs()))
+            .anyMatch(verdict -> verdict.gaps().stream().anyMatch(gap -> gap.untilNs() >= version.removedNs));
   }
 
   private static boolean reports(Verdict verdict, Finding finding) {

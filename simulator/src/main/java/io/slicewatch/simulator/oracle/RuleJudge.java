@@ -103,7 +103,7 @@ final class RuleJudge {
           stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
-      judge.checkWithdrawals();
+      judge.checkWithdrawals(firstPartlyLateNs(slice, gapReports));
       judge.checkConclusive(history, untilNs, mayDoubtDates, firstPartlyLateNs(slice, own));
       tally = tally.plus(judge.tally());
     }
@@ -239,9 +239,9 @@ final class RuleJudge {
   /**
    * An event that might rightly have been refused can be accepted, and late for part of its bound.
    */
-  private long firstPartlyLateNs(Slice slice, List<Verdict> own) {
+  private long firstPartlyLateNs(Slice slice, List<Verdict> reports) {
     List<Verdict.Gap> late =
-        own.stream()
+        reports.stream()
             .flatMap(verdict -> verdict.gaps().stream())
             .filter(gap -> gap.cause().equals("late"))
             .distinct()
