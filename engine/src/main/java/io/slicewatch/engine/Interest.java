@@ -2,8 +2,7 @@ package io.slicewatch.engine;
 
 /**
  * Which of one rule's steps the {@link GapHooks} want to see. Unless this is {@link #IDLE}, they
- * also get the rule's verdicts and advances. Nobody changes
- * the arrays.
+ * also get the rule's verdicts and advances. Nobody changes the arrays.
  *
  * @param events by trigger, for {@link GapHooks#beforeEvent}
  * @param untraced by trigger and then by state plus one, for {@link GapHooks#untraced}
@@ -19,9 +18,15 @@ public record Interest(
     boolean[][] untraced,
     boolean[] timers,
     Sieve sieve,
-    boolean expectsTimeouts, boolean needsOrder) {
+    boolean expectsTimeouts,
+    boolean needsOrder) {
   /** Makes one that needs order. */
-  public Interest(boolean[] events, boolean[][] untraced, boolean[] timers, Sieve sieve, boolean expectsTimeouts) {
+  public Interest(
+      boolean[] events,
+      boolean[][] untraced,
+      boolean[] timers,
+      Sieve sieve,
+      boolean expectsTimeouts) {
     this(events, untraced, timers, sieve, expectsTimeouts, true);
   }
 

@@ -54,8 +54,6 @@ public final class Doubts implements GapHooks {
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = everyEvent();
 
-  
-
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
@@ -66,6 +64,7 @@ public final class Doubts implements GapHooks {
   private final Ledger ledger = new Ledger();
   private final Herald herald;
   private final BitSet started = new BitSet();
+
   /** The rules that are known to need no tracker while they have no doubt. */
   private final BitSet plain = new BitSet();
 
@@ -89,9 +88,7 @@ public final class Doubts implements GapHooks {
               ? tracker(engine.program().rule(rule))
               : tracker;
       Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
-      return !own.needsOrder() && isGapComing(rule)
-          ? withFailures(own)
-          : own;
+      return !own.needsOrder() && isGapComing(rule) ? withFailures(own) : own;
     }
     return UNSTARTED;
   }

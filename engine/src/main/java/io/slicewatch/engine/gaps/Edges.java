@@ -263,8 +263,7 @@ final class Edges {
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs) ? saving(timeNs, latestNs(binding, step)) : List.of();
-    if (!coming.isEmpty()
-        && !hasRaced(binding, step)) {
+    if (!coming.isEmpty() && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
     }
     for (Stretch gap : coming) {
@@ -281,7 +280,9 @@ final class Edges {
 
   /** The time by which a failure had truly happened, at this step or at one that races with it. */
   long failedByNs(Binding binding, Occasion step) {
-    return hasRaced(binding, step) ? Value.later(step.timeNs(), MOST_OVERHANG_NS) : latestNs(binding, step);
+    return hasRaced(binding, step)
+        ? Value.later(step.timeNs(), MOST_OVERHANG_NS)
+        : latestNs(binding, step);
   }
 
   private long latestNs(Binding binding, Occasion step) {

@@ -1,19 +1,19 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Objects;
-import io.slicewatch.engine.Interest;
-import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,6 @@ final class Hindsight {
 
   /** Which of these a shard has given up to fit depends on its range. No violation does. */
   private final BindingMap recent;
-
 
   /** By state. It follows from the open gaps, and so is not stored. */
   private final long[] watchedUntilNs;
@@ -116,7 +115,8 @@ final class Hindsight {
       }
     }
     return hasAny
-        ? new Interest(new boolean[triggers], ends, new boolean[0], Interest.Sieve.ALL, false, false)
+        ? new Interest(
+            new boolean[triggers], ends, new boolean[0], Interest.Sieve.ALL, false, false)
         : Interest.IDLE;
   }
 

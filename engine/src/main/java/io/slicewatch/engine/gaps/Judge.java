@@ -154,7 +154,8 @@ final class Judge implements Case.TimerListener {
 
   /** Notes if an event that follows a drop, or is one, may have come in another order. */
   void noteRace(Case doubt, Occasion.Event event) {
-    if (!doubt.straying.hasRaced() && (doubt.racesWithLate(event) || edges.hasRaced(doubt.binding, event))) {
+    if (!doubt.straying.hasRaced()
+        && (doubt.racesWithLate(event) || edges.hasRaced(doubt.binding, event))) {
       doubt.straying = doubt.straying.raced();
     }
   }

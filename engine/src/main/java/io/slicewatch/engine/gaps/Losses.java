@@ -111,7 +111,7 @@ final class Losses {
   void allowForLateEventsAround(Case doubt, Occasion.Event event) {
     if (doubt.racesWithLate(event)) {
       admit(doubt, cases.shape().mask(event.route().trigger()), false);
-      }
+    }
   }
 
   /** Takes an event with known keys whose time has already been judged. */

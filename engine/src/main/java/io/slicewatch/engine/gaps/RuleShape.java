@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Interest;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Line;
@@ -36,7 +36,6 @@ final class RuleShape {
 
   /** The steps that must be seen even if nothing is in doubt. */
   final Interest healthy;
-
 
   /** The triggers that can change an instance. Missing any other event causes no doubt. */
   final int[] writers;

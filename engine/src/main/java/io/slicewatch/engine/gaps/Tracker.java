@@ -122,7 +122,9 @@ final class Tracker {
     }
     for (int trigger : shape.writers) {
       for (int state = 0; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] |= (hindsight.watches(state) && shape.mayEnd(trigger, state)) || shape.healthy.inUntraced(trigger, state);
+        untraced[trigger][state + 1] |=
+            (hindsight.watches(state) && shape.mayEnd(trigger, state))
+                || shape.healthy.inUntraced(trigger, state);
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
@@ -525,8 +527,6 @@ final class Tracker {
             : !interest().needsOrder() && !timeline.hasOpenGap();
     return isOver && judge.heldBack.isEmpty();
   }
-
-  
 
   private boolean holdsNoBinding() {
     return cases.marks.isEmpty()

@@ -15,7 +15,9 @@ import java.util.List;
 final class Unmoved {
   private Unmoved() {}
 
-  /** Asks about a row's failure and all gaps that bear on it, while the row is as the step met it. */
+  /**
+   * Asks about a row's failure and all gaps that bear on it, while the row is as the step met it.
+   */
   static boolean failsAnyway(Cases cases, Binding binding, Occasion step, List<Stretch> gaps) {
     RuleShape shape = cases.shape();
     boolean isDelayed = gaps.stream().anyMatch(gap -> mayHaveMoved(gap, step, Gap.Reason.DELAYED));

@@ -52,7 +52,8 @@ final class EventLoop {
       endEvent = event;
       for (Guest guest : guests) {
         RuleRun run = guest.table.run;
-        guest.steps.start(matches, mayStepWithHost(run, rules, firstNs), watchers.interest(run.index));
+        guest.steps.start(
+            matches, mayStepWithHost(run, rules, firstNs), watchers.interest(run.index));
       }
       applyMatches(block, 0, matches.firstOfGuests, firstNs);
       guests.forEach(guest -> guest.steps.stop());

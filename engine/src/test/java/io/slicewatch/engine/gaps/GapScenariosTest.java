@@ -60,7 +60,11 @@ class GapScenariosTest extends Scenarios {
   }
 
   @ParameterizedTest
-  @CsvSource({"hold, 1, new hold on a closed account", "hold, 25, inconclusive", "reopen, 1, inconclusive"})
+  @CsvSource({
+    "hold, 1, new hold on a closed account",
+    "hold, 25, inconclusive",
+    "reopen, 1, inconclusive"
+  })
   void aDelayedPostFailsIfItMetOneStateAllThroughTheDelay(String type, int closed, String verdict) {
     Gap gap = new Gap(GAP, "http", List.of(type), at(20), Gap.Reason.DELAYED);
     trace.notice(new Stretch(at(20), gap, at(40))).close(closed, "a").hold(35, "a", "h");

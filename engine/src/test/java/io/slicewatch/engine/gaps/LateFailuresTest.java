@@ -140,7 +140,10 @@ class LateFailuresTest extends Scenarios {
     }
     trace.hold(10, "a", "h").arrivingAt(60);
 
-    assertThat(run()).flatMap(Verdict::gaps).extracting(Verdict.Gap::cause).containsOnly("silent", "late");
+    assertThat(run())
+        .flatMap(Verdict::gaps)
+        .extracting(Verdict.Gap::cause)
+        .containsOnly("silent", "late");
   }
 
   private static Program door(String states) {

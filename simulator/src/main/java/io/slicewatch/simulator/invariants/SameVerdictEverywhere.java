@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.invariants;
 
-import java.util.Objects;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Compares what every copy publishes under an ID with what the first did. */
@@ -75,11 +75,12 @@ public final class SameVerdictEverywhere implements Network.Observer {
       Verdict violation = contradictions.get(doubt);
       if (violation != null) {
         boolean isScouts = violation.decidedNs() < violation.timeNs();
-        (isScouts ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE).require(
-            other == null,
-            () ->
-                "a step is both a violation, decided at %d, and inconclusive: %s"
-                    .formatted(violation.decidedNs(), Objects.requireNonNull(other).toJson()));
+        (isScouts ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE)
+            .require(
+                other == null,
+                () ->
+                    "a step is both a violation, decided at %d, and inconclusive: %s"
+                        .formatted(violation.decidedNs(), Objects.requireNonNull(other).toJson()));
       }
     }
   }
@@ -93,7 +94,6 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (Verdict verdict : stored) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           ids.add(verdict.id()), () -> "stored twice: " + verdict.toJson());
-      
     }
   }
 

@@ -159,7 +159,8 @@ final class BindingJudge {
     for (Verdict verdict : verdicts) {
       Invariant.NO_NEEDLESS_DOUBT.require(
           verdict.withdraws() == null
-              || (verdict.timeNs() >= noLaterThan(Math.min(Math.min(lossNs, lateNs), gaps.toldLateFromNs()))
+              || (verdict.timeNs()
+                      >= noLaterThan(Math.min(Math.min(lossNs, lateNs), gaps.toldLateFromNs()))
                   && verdicts.stream()
                       .anyMatch(
                           other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
@@ -211,7 +212,8 @@ final class BindingJudge {
     return version.removedNs != Long.MAX_VALUE
         && verdicts.stream()
             .filter(verdict -> verdict.suspect() && window.holds(verdict.timeNs()))
-            .anyMatch(verdict -> verdict.gaps().stream().anyMatch(gap -> gap.untilNs() >= version.removedNs));
+            .anyMatch(verdict ->
+                verdict.gaps().stream().anyMatch(gap -> gap.untilNs() >= version.removedNs));
   }
 
   private static boolean reports(Verdict verdict, Finding finding) {
