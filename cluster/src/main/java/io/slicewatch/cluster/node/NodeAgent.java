@@ -407,6 +407,7 @@ public final class NodeAgent implements Actor {
     vouchedFor.add(word.node());
     if (word.node() == self.id() && !link.hasLeader()) {
       wordForLogs = word;
+      supervisor.noteVouched(word.restored());
     }
   }
 
