@@ -165,7 +165,7 @@ public final class Races implements Lookahead, VerdictSink {
       RuleRaces races = ofRule(rule);
       races.forgetStretch();
       races.horizonNs = horizonNs;
-      races.mayMeetGaps = engine.gaps().interest(rule).needsOrder();
+      races.mayMeetGaps = mayMeetGaps(rule);
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(
@@ -184,6 +184,10 @@ public final class Races implements Lookahead, VerdictSink {
       admit(rules, slices, new Stretch(cutNs, untilNs, horizonNs), search.grade());
     }
     return untilNs;
+  }
+
+  private boolean mayMeetGaps(int rule) {
+    return engine.gaps().interest(rule).needsOrder();
   }
 
   /** Gets ready for the rows to take a stretch. */
@@ -252,10 +256,10 @@ public final class Races implements Lookahead, VerdictSink {
    * may go.
    */
   private OptionalLong resume(BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    boolean isStuck = false;
     for (int rule : adjourned.keySet().stream().filter(rules::get).toList()) {
       Hearing hearing = Objects.requireNonNull(adjourned.get(rule));
-      if (hearing.stretch().cutNs() != cutNs
-          || hearing.races.mayMeetGaps == engine.gaps().interest(rule).isIdle()) {
+      if (hearing.stretch().cutNs() != cutNs || hearing.races.mayMeetGaps != mayMeetGaps(rule)) {
         adjourned.remove(rule);
         continue;
       }
@@ -271,12 +275,12 @@ public final class Races implements Lookahead, VerdictSink {
         return OptionalLong.of(hearing.stretch().untilNs());
       } else if (horizonNs <= hearing.stretch().horizonNs()) {
         // Another search would end in the same way, and take as many turns.
-        return OptionalLong.of(cutNs);
+        isStuck = true;
       } else {
         adjourned.remove(rule);
       }
     }
-    return rules.isEmpty() ? OptionalLong.of(cutNs) : OptionalLong.empty();
+    return isStuck || rules.isEmpty() ? OptionalLong.of(cutNs) : OptionalLong.empty();
   }
 
   /** See {@link Engine#startTurn}. */
