@@ -13,6 +13,10 @@ State: fixed
 **Cost.** On a disk that really is short, new verdicts may wait 10 s for the first trim. Verdicts are kept longer by the time that the cluster was down,
 and by up to an hour more for each outage. The mark is an ordinary stored value, so no format changed.
 
+**Rerun.** The script of the second case demanded a violation for every timer, also for those that span the reset, which is a `clock` gap since [V13](V13-timers-forget-clock-error.md). A model that had not written either judged it wrong, and specified one as strict.
+That passes on three real nodes: all 471 verdicts from before were kept unchanged, and the only suspects were the 101 timers that overlap the gap. On release baf7057 it fails, with 401 verdicts lost.
+`ClockHolesTest.anOperatorPutsClusterTimeRightWhileATimerRuns` now demands that gap and its suspect.
+
 **Rejected.** Restamping only the verdicts that are overdue at a start misses a step of 29 days, which makes none overdue and still costs them 29 days.
 
 **Left.** A folder of an earlier release has no mark until this one has run on it, so put the time right after the upgrade and not with it. A step of under
