@@ -14,6 +14,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,8 +68,21 @@ final class Waits {
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
     if (waits.isEmpty()) {
       addLag(waits, survey);
+    } else if (!survey.refusers().isEmpty()) {
+      waits.replaceAll(wait ->
+          Collections.disjoint(wait.nodes(), survey.refusers())
+              ? wait
+              : Wait.onNodes(wait.reason(), wait.nodes(), ""));
+      survey.refusers().reversed().forEach(node -> waits.addFirst(ofRefuser(node)));
     }
     return waits.stream().distinct().toList();
+  }
+
+  private static Wait ofRefuser(int node) {
+    String reason =
+        "something runs at the address of node %d, but refuses this node. If it is that node on another release, it is not gone: restart it on the newer one"
+            .formatted(node);
+    return Wait.onNodes(reason, List.of(node), "");
   }
 
   static List<Wait> ofControllerAndLogs(Survey survey) {
