@@ -60,6 +60,24 @@ class ErrorBoundTest {
     assertThat(checked(host)).isNotEmpty();
   }
 
+  /** An event gets in after the reading that shows the jump, and before the record of it. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 500, 900})
+  void theGapOfASuspensionStartsAfterEveryPromise(int forMs) {
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 5, 300);
+    host.whileWarning = () -> emit(host, emitter, host.trueTimeNs());
+    host.suspend(forMs);
+    long promiseNs = 0;
+    FakeLane.Source source = host.lane.only();
+    for (int ms = 0; ms < 3000 && source.texts().stream().noneMatch(text -> text.startsWith("CLOCK")); ms++) {
+      promiseNs = source.promiseNs;
+      host.run(1);
+    }
+    assertThat(source.texts()).last().asString().startsWith("CLOCK");
+    assertThat(source.records.get(source.records.size() - 1).earliestNs()).isGreaterThan(promiseNs);
+  }
+
   @Test
   void theNodesOwnErrorIsPartOfTheBound() {
     host.lane.aheadNs = 30 * MS;

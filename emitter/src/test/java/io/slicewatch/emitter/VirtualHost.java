@@ -47,6 +47,9 @@ final class VirtualHost implements Platform {
   /** How far a time daemon has moved the monotonic clock. */
   long slewedNs;
 
+  /** What the application does while the sender is busy with a warning. */
+  Runnable whileWarning = () -> {};
+
   private final long wallErrorNs;
   private final Random random;
   private final PriorityQueue<Due> agenda =
@@ -174,6 +177,7 @@ final class VirtualHost implements Platform {
 
   @Override
   public void warn(String message) {
+    whileWarning.run();
     warnings.add(message);
   }
 

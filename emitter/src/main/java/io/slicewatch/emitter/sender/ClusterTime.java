@@ -62,6 +62,7 @@ public final class ClusterTime {
   private long wallLeadAtReadingNs;
   private boolean disputed;
   private long disputedSinceNs;
+  private long aheadUntilNs;
 
   ClusterTime(Platform platform, Jumps jumps) {
     this.platform = platform;
@@ -158,6 +159,11 @@ public final class ClusterTime {
     }
   }
 
+  /** Returns whether a jump that starts at a time may have been one backwards. */
+  boolean wasAheadAt(long timeNs) {
+    return timeNs <= aheadUntilNs;
+  }
+
   /** Returns whether the host has been suspended since the last reading. */
   boolean hasSlept() {
     return sleep.hasSlept();
@@ -210,6 +216,7 @@ public final class ClusterTime {
       }
     }
     disputed = false;
+    aheadUntilNs = behindNs > JUMP_NS ? Math.max(aheadUntilNs, answeredNs + expectedHighNs) : aheadUntilNs;
     if (behindNs > JUMP_NS || lowNs - expectedHighNs > JUMP_NS) {
       jumps.jumped(
           answeredNs + Math.min(lowNs, history.lowAt(answeredNs)),

@@ -96,12 +96,7 @@ final class Sealer {
     long timeNs = Math.max(record.timeNs(), Math.max(1, spool.floorNs()));
     long beganNs = record.kind() == Records.BLIND ? record.causeNs() : timeNs;
     if (isJump(record)) {
-      spool.lowerEarliest(record.origin());
-      record.seal(
-          timeNs,
-          Records.roundUp(timeNs - record.origin()),
-          Records.roundUp(record.causeNs() - timeNs),
-          0);
+      sealJump(record, timeNs);
     } else if (hasMoment(record)) {
       sealMeasured(record, timeNs, beganNs);
     } else {
@@ -111,6 +106,20 @@ final class Sealer {
       sealWithinPromises(record, timeNs, beganNs, errorNs, errorNs, liftNs);
       passStretch(record, timeNs - errorNs);
     }
+  }
+
+  /**
+   * Only a clock that was ahead can have promised too much, or a caller whose own times were
+   * dropped. Any other jump starts after the promises, also those of events that got in just before
+   * its record.
+   */
+  private void sealJump(RingReader.Cursor record, long timeNs) {
+    if (adopted || ownTimes || time.wasAheadAt(record.origin())) {
+      spool.lowerEarliest(record.origin());
+    }
+    // A lift is exact, where a bound is rounded up.
+    long liftNs = Math.max(0, timeNs - Math.max(record.origin(), spool.earliestNs()));
+    record.seal(timeNs, 0, Records.roundUp(record.causeNs() - timeNs), liftNs);
   }
 
   private void sealMeasured(RingReader.Cursor record, long timeNs, long beganNs) {

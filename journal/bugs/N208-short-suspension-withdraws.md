@@ -1,0 +1,14 @@
+# N208: a short suspension of a Java emitter's host withdrew true violations
+
+State: fixed
+
+**Found by** a model that checked the promises on real processes. About one suspension of 0.5 s in five withdrew timeouts from the 50 ms before it.
+
+**Cause.** The sender notes a jump by putting a record in the source's buffer, after it has logged a warning. Events that the application emitted in between came before that record, and moved the source's promise past the gap's start.
+The gap then went back on the promise, which is late news.
+
+**Fix.** A clock that has stopped has only ever promised too little, so such a gap now starts after the promises. The events' own bounds cover the rest. Its start is also exact, where it was rounded by up to an eighth of the suspension.
+
+**Test.** `ErrorBoundTest.theGapOfASuspensionStartsAfterEveryPromise`. I first blamed the rounding alone, and two tests of that passed without any fix. The simulator cannot show this, since no application runs while its sender does.
+
+**Cost.** None. **Left.** Emitters of earlier releases, and an adopter, still report such a gap from its own start.
