@@ -39,24 +39,24 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
-| [L33](L33-revoked-tokens-and-strangers.md) | partly fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
+| [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
 | [V1](V1-kafka-producers-taken-for-one.md) | fixed | two Kafka producers in one partition were taken for one source |
 | [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
 | [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
 | [V4](V4-races-at-the-edges-of-gaps.md) | partly fixed | races left out dropped events, late events and the edges of gaps |
-| [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
+| [V5](V5-unsigned-tags.md) | fixed | an unsigned tag passed for a proof about a source that never gave it |
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
-| [V8](V8-slow-posts.md) | partly fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
+| [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
 | [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
-| [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
-| [V12](V12-lost-suspension.md) | partly fixed | cluster time lost a suspension |
-| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
+| [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
+| [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |
+| [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
 | [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
-| [V17](V17-needless-withdrawals.md) | partly fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
+| [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | partly fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
 | [V20](V20-needless-clock-gaps.md) | fixed | needless gaps that never ended |
@@ -81,7 +81,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
 | [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
-| [V42](V42-upgrade-from-the-first-release.md) | partly fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
+| [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
 | [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
@@ -108,10 +108,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
 | [S8](S8-inspect-and-dry-run.md) | fixed | `inspect` hid instances after an edit, `--dry-run` was wrong about the past, and undeclared events were late |
 | [S9](S9-speeds-not-met.md) | open | speeds that were aimed for, and are not met |
-| [N1](N1-leaders-clock-jumps-ahead.md) | partly fixed | a jump of the leader's monotonic clock became cluster time |
+| [N1](N1-leaders-clock-jumps-ahead.md) | fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
-| [N4](N4-bound-reaches-judged-time.md) | partly fixed | a newcomer's event whose bound reached judged time withdrew nothing |
+| [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N7](N7-new-rule-walks-from-1970.md) | fixed | a new rule's first alerts were late, since it walked from 1970 |
@@ -130,7 +130,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N21](N21-old-vouch.md) | fixed | a true vouch later covered a restored or empty disk |
 | [N22](N22-two-nodes-one-id.md) | fixed | two processes ran as one node |
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
-| [N24](N24-upgrade-changes-a-meaning.md) | partly fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
+| [N24](N24-upgrade-changes-a-meaning.md) | fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
 | [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
@@ -146,12 +146,12 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N40](N40-failed-link-on-two-machines.md) | fixed | on two machines, one failed link still stopped every alert |
 | [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
 | [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
-| [N43](N43-restored-shard.md) | partly fixed | after `vouch --restored`, a shard with both twins on those two nodes never ran |
+| [N43](N43-restored-shard.md) | fixed | after `vouch --restored`, a shard with both twins on those two nodes never ran |
 | [N44](N44-large-posts.md) | fixed | a few valid posts of 4 MB killed nodes of 512m |
 | [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
 | [N50](N50-two-copies-at-exit.md) | fixed | each further copy of the emitter in a JVM added 5 s to its exit |
 | [N51](N51-connect-waits.md) | fixed | `connect()` took 15 s when the cluster was down and a port was open |
-| [N52](N52-exit-hook.md) | partly fixed | the last hook slowed `deleteOnExit`, and a hook that halts leaves its source open |
+| [N52](N52-exit-hook.md) | fixed | the last hook slowed `deleteOnExit`, and a hook that halts leaves its source open |
 | [N54](N54-poison-piles-up.md) | fixed | a webhook that fails on some verdicts gets the others minutes late |
 | [N55](N55-bridge-tags-run-away.md) | fixed | a bridge that tagged every event ran ahead of its own times |
 | [N56](N56-bridge-stray-stalls.md) | fixed | a bridge's second source stalled rules |
@@ -187,37 +187,59 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N121](N121-two-sides-one-new-id.md) | fixed | when two controllers met, the nodes that had joined each side exited |
 | [N122](N122-two-controllers-runbook.md) | fixed | the runbook "Two controllers" left two controllers |
 | [N123](N123-returning-voter-undoes-a-restore.md) | fixed | a voter that returned after `vouch --restored` undid what the cluster had accepted since |
-| [N130](N130-proofs-through-readers.md) | open | a tag proves nothing through an event that only reads |
+| [N130](N130-proofs-through-readers.md) | fixed | a tag proved nothing through an event that only reads |
 | [N131](N131-interrupted-rule-meets-its-own-times.md) | fixed | an interrupted rule judged a failure by times that were stored later |
 | [N132](N132-time-stored-under-a-timer.md) | fixed | a deadline had the bound of its timer, and not of the time that it counts from |
 | [N135](N135-a-bound-elsewhere-withdraws.md) | fixed | a large bound anywhere in a shard withdrew true violations |
 | [N136](N136-a-readers-clock-blinds-a-rule.md) | fixed | one suspension of a source whose events only read blinded a rule for good |
-| [N137](N137-bounds-at-a-gaps-edge.md) | partly fixed | error bounds let gaps spare steps that they could not have touched |
-| [N140](N140-failure-again-after-an-edit.md) | open | after an edit, a failure that was reported is a violation once more |
+| [N137](N137-bounds-at-a-gaps-edge.md) | fixed | error bounds let gaps spare steps that they could not have touched |
+| [N140](N140-failure-again-after-an-edit.md) | fixed | after an edit, a failure that was reported is a violation once more |
 | [N145](N145-newcomer-forgotten-in-an-outage.md) | fixed | the agent stopped waiting for a new emitter during an outage |
 | [N146](N146-events-counted-in-bytes.md) | fixed | `sources` counted a Python or Node source's bytes as its events |
 | [N147](N147-stop-taken-for-a-rate.md) | fixed | a new leader took its own suspension for a slow clock |
 | [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
-| [N156](N156-partly-late-reader-fails.md) | open | a newcomer's event that only reads fails, though its bound reaches back before the step that it fails on |
-| [N157](N157-clock-gaps-that-no-fault-explains.md) | open | `clock` gaps that the simulator's oracle cannot explain |
+| [N156](N156-partly-late-reader-fails.md) | fixed | a newcomer's event that only reads failed, though its bound reached back before the step that it failed on |
+| [N157](N157-clock-gaps-that-no-fault-explains.md) | fixed | `clock` gaps that the simulator's oracle could not explain |
 | [N158](N158-seeds-that-were-not-traced.md) | open | simulator seeds that fail, and were not traced |
 | [N160](N160-upgraded-agent-parts-a-family.md) | fixed | upgrading the agent made a running server's forked children late |
 | [N161](N161-upgraded-agent-doubles-events.md) | fixed | upgrading the agent applied events twice |
 | [N162](N162-courier-makes-its-own-429s.md) | fixed | after a short outage, a webhook that takes one call a second did not recover |
 | [N163](N163-gone-sources-fill-the-budget.md) | fixed | sources of instances that had ended made a healthy cluster refuse events |
 | [N164](N164-long-source-names.md) | fixed | long source names exhausted the heap |
-| [N165](N165-slow-join-turns-posts-away.md) | open | a node that needs over 3 s to join turns posts away, and their retries are blamed |
+| [N165](N165-slow-join-turns-posts-away.md) | fixed | a node that needs over 3 s to join turns posts away, and their retries are blamed |
 | [N170](N170-short-keys-corrupt-memory.md) | fixed | keys of under 6 bytes corrupted native memory, and killed both twins' nodes |
-| [N171](N171-edit-shifts-a-keys-rounds.md) | open | after an edit a key's rounds are out of step, and what breaks both texts gets no verdict |
+| [N171](N171-edit-shifts-a-keys-rounds.md) | partly fixed | after an edit a key's rounds are out of step, and what breaks both texts gets no verdict |
 | [N172](N172-timeout-twice-after-an-edit.md) | fixed | after an edit, one timeout was two violations |
 | [N173](N173-late-opening-event-names-no-binding.md) | fixed | a late event that began an instance gave its binding no verdict |
-| [N174](N174-upgrade-repeats-violations-as-suspects.md) | open | the upgrade from 0.1.0 reports the last violations again as suspects |
+| [N174](N174-upgrade-repeats-violations-as-suspects.md) | fixed | the upgrade from 0.1.0 reports the last violations again as suspects |
 | [N175](N175-late-event-of-a-child-names-nobody.md) | fixed | in a rule with two keys, a late event that broke it in an ended child gave no verdict with any key |
 | [N176](N176-timeout-with-a-bound-is-not-withdrawn.md) | fixed | a false timeout was never withdrawn if its trigger's bound was over 50 ms |
 | [N180](N180-restored-verdict-log-reuses-cursors.md) | fixed | after `vouch --restored`, readers of the verdict log silently skipped later violations |
 | [N181](N181-old-machine-keeps-successor-out.md) | fixed | after an outage, a replaced machine that booted first kept its successor out |
-| [N182](N182-restored-vouch-withdraws-true-violations.md) | open | `vouch --restored` withdraws true violations from since the snapshot |
-| [N183](N183-returning-node-spreads-doubt.md) | open | a node that returns soon after `vouch --restored` turns later violations into suspects |
-| [N184](N184-snapshot-from-before-a-failover.md) | open | `vouch --restored` reports success, but mends nothing if the snapshot is from before a log's last failover |
-| [N190](N190-frozen-broker-stops-alerts.md) | open | one frozen Kafka broker stops a topic's alerts, even if it holds none of the topic |
+| [N182](N182-restored-vouch-withdraws-true-violations.md) | fixed | `vouch --restored` withdrew true violations from since the snapshot |
+| [N183](N183-returning-node-spreads-doubt.md) | fixed | a node that returned soon after `vouch --restored` turned later violations into suspects |
+| [N184](N184-snapshot-from-before-a-failover.md) | fixed | `vouch --restored` reported success, but mended nothing if the snapshot was from before a log's last failover |
+| [N190](N190-frozen-broker-stops-alerts.md) | fixed | one frozen Kafka broker stops a topic's alerts, even if it holds none of the topic |
 | [N191](N191-lowered-min-insync.md) | fixed | after `min.insync.replicas` was lowered, a partition stopped its rules while a broker was down |
+| [N200](N200-late-event-hangs-a-shard.md) | fixed | one late event hung both twins for good |
+| [N201](N201-late-event-that-lacks-a-key.md) | fixed | a late event that lacked a key, and only failed, got no verdict with its key |
+| [N202](N202-silent-deadline-is-not-withdrawn.md) | fixed | a violation stood though a late event raced with a deadline that did not itself fail |
+| [N203](N203-timeout-twice-with-no-outcome.md) | fixed | after an edit, one timeout was two violations if no outcome had ever been accepted |
+| [N204](N204-late-events-own-bound.md) | fixed | a late event's own error bound was forgotten, so a later violation was false |
+| [N205](N205-held-back-timeout-is-released.md) | fixed | a returning source released a timeout that its late event may have met |
+| [N206](N206-missing-post-withdraws-too-much.md) | fixed | one missing post withdrew every true violation since its source's last event |
+| [N207](N207-sources-fill-a-table-that-settles.md) | fixed | sources that had gone still made a healthy cluster refuse events, if they came fast enough |
+| [N210](N210-set-aside-violations-starve.md) | partly fixed | after one short outage, a webhook that limits its calls never got that outage's violations |
+| [N211](N211-ended-sources-never-close.md) | fixed | an agent that was far from the cluster did not close ended jobs' sources |
+| [N212](N212-newcomer-of-another-type-is-late.md) | fixed | a node's pause still made new Python sources late, if their parent declared other types |
+| [N213](N213-bad-record-at-the-wrong-time.md) | fixed | a bad Kafka record's gap was put at its Kafka timestamp |
+| [N220](N220-troubles-of-a-voter-that-was-cut-off.md) | fixed | after a voter's partition healed, its troubles went on firing in Alertmanager |
+| [N221](N221-drained-node-obeys-a-revoked-token.md) | fixed | a node that was drained while it was down obeyed a revoked token |
+| [N222](N222-drained-node-delays-retries.md) | fixed | a drained node that still ran made its clients wait, and their retries were blamed |
+| [N223](N223-restored-vouch-refuses-buffered-events.md) | fixed | after `vouch --restored`, all that sources had buffered during the wait was refused as late |
+| [N224](N224-cut-off-node-keeps-posts.md) | fixed | a node that had long been cut off kept each post for 8 s, and the retries were blamed |
+| [N225](N225-two-restored-disks-reuse-cursors.md) | fixed | a log whose two disks were both vouched for with `--restored` used its offsets again |
+| [N226](N226-cancelled-drain-waits-for-ever.md) | fixed | `node drain` waited for ever once its drain was cancelled |
+| [N227](N227-no-wait-for-twins-on-one-machine.md) | fixed | `status` listed no waits while both twins of a shard were on one machine |
+| [N230](N230-overflow-in-a-race.md) | partly fixed | a failure that raced with an overflow was a violation |
+| [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
