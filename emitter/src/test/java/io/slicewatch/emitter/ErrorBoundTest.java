@@ -70,7 +70,9 @@ class ErrorBoundTest {
     host.suspend(forMs);
     long promiseNs = 0;
     FakeLane.Source source = host.lane.only();
-    for (int ms = 0; ms < 3000 && source.texts().stream().noneMatch(text -> text.startsWith("CLOCK")); ms++) {
+    for (int ms = 0;
+        ms < 3000 && source.texts().stream().noneMatch(text -> text.startsWith("CLOCK"));
+        ms++) {
       promiseNs = source.promiseNs;
       host.run(1);
     }

@@ -216,7 +216,8 @@ public final class ClusterTime {
       }
     }
     disputed = false;
-    aheadUntilNs = behindNs > JUMP_NS ? Math.max(aheadUntilNs, answeredNs + expectedHighNs) : aheadUntilNs;
+    aheadUntilNs =
+        behindNs > JUMP_NS ? Math.max(aheadUntilNs, answeredNs + expectedHighNs) : aheadUntilNs;
     if (behindNs > JUMP_NS || lowNs - expectedHighNs > JUMP_NS) {
       jumps.jumped(
           answeredNs + Math.min(lowNs, history.lowAt(answeredNs)),
