@@ -213,7 +213,7 @@ final class Observers {
     Span span = race.stream().map(SliceEvent::span).reduce(Span::hull).orElseThrow();
     Outcome outcome =
         before.untriedUntilNs() < span.firstNs()
-            ? orders.tryAll(before.scenarios(), race, span)
+            ? orders.tryAll(before.scenarios(), race)
             : null;
     return outcome != null && (outcome.alwaysFailing() >>> observer & 1) != 0;
   }

@@ -56,10 +56,8 @@ final class Orders {
   /**
    * Takes some events, which are in the trace's order, in every order. Returns null if there are
    * too many to try.
-   *
-   * @param span contains all the events, and is when any of them is taken to have failed
    */
-  @Nullable Outcome tryAll(List<Scenario> before, List<SliceEvent> events, Span span) {
+  @Nullable Outcome tryAll(List<Scenario> before, List<SliceEvent> events) {
     if (before.isEmpty() || events.size() > MOST_EVENTS) {
       return null;
     }
@@ -75,7 +73,7 @@ final class Orders {
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
-          alwaysFailing &= take(scenarios, events.get(i), byNs, span, after) ? -1 : ~(1L << i);
+          alwaysFailing &= take(scenarios, events.get(i), byNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -138,7 +136,7 @@ final class Orders {
   boolean alwaysFails(List<Scenario> scenarios, SliceEvent event) {
     stepsLeft = MANY_STEPS;
     return !scenarios.isEmpty()
-        && take(scenarios, event, event.span().lastNs(), event.span(), new ScenarioSet())
+        && take(scenarios, event, event.span().lastNs(), new ScenarioSet())
         && stepsLeft >= 0;
   }
 
@@ -147,11 +145,11 @@ final class Orders {
    * failed in all.
    */
   private boolean take(
-      List<Scenario> scenarios, SliceEvent event, long byNs, Span span, ScenarioSet after) {
+      List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;
-      for (Scenario outcome : steps.event(met, event, span)) {
+      for (Scenario outcome : steps.event(met, event)) {
         alwaysFails &= outcome.failures().size() > met.failures().size();
         after.add(outcome);
       }

@@ -162,7 +162,7 @@ final class ScenarioSteps {
     return !event.isLost()
         && (storesBadTime(event)
             || (commutation.isSteeredByTime(event.trigger())
-                && event(trace, event, event.span()).size() > 1));
+                && event(trace, event).size() > 1));
   }
 
   private boolean storesBadTime(SliceEvent event) {
@@ -176,8 +176,8 @@ final class ScenarioSteps {
         : event(trace, event, Moment.inRow(event.timeNs(), event.errorNs())).getFirst();
   }
 
-  /** Returns what an event may make of a scenario, given a span in which it races with any step. */
-  List<Scenario> event(Scenario scenario, SliceEvent event, Span racing) {
+  /** Returns what an event may make of a scenario. */
+  List<Scenario> event(Scenario scenario, SliceEvent event) {
     Scenario met = scenario;
     // A timer hands its own bound on to the deadline that it computes from the stored time.
     for (int level = 0; storesBadTime(event) && level <= scenario.top(); level++) {
@@ -187,7 +187,7 @@ final class ScenarioSteps {
         met = met.with(level, new InstanceState(own.state(), own.variables(), deadline));
       }
     }
-    return event(met, event, new Moment(event.timeNs(), event.timerStart(), racing));
+    return event(met, event, new Moment(event.timeNs(), event.timerStart(), event.span()));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {

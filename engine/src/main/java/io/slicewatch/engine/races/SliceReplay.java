@@ -256,7 +256,7 @@ final class SliceReplay {
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
-      List<Scenario> ifTaken = first.isLost() ? steps.event(trace, first, span) : List.of();
+      List<Scenario> ifTaken = first.isLost() ? steps.event(trace, first) : List.of();
       takeInTrace(first);
       return ifTaken;
     }
@@ -274,9 +274,9 @@ final class SliceReplay {
         tried.add(new Tried(new Step(event.timeNs(), event), times));
       }
       if (fails && (outcome.alwaysFailing() >>> i & 1) != 0) {
-        doubt = Objects.requireNonNull(doubt).reporting(new Failure(event.timeNs(), span));
+        doubt = Objects.requireNonNull(doubt).reporting(new Failure(event.timeNs(), event.span()));
       } else if (fails) {
-        awaitJudgment(new Step(event.timeNs(), event), span);
+        awaitJudgment(new Step(event.timeNs(), event), event.span());
       }
     }
     judge(Long.MIN_VALUE);
@@ -293,7 +293,7 @@ final class SliceReplay {
     Doubt before = doubtOrTrace();
     long untriedUntilNs = before.untriedUntilNs();
     Outcome outcome =
-        span.firstNs() <= untriedUntilNs ? null : orders.tryAll(before.scenarios(), group, span);
+        span.firstNs() <= untriedUntilNs ? null : orders.tryAll(before.scenarios(), group);
     if (outcome == null) {
       long byNs = Math.max(untriedUntilNs, span.lastNs());
       outcome = orders.anythingAfter(before.scenarios(), group, byNs);

@@ -168,8 +168,14 @@ final class BindingJudge {
     }
   }
 
-  /** Each true failure that no race and no lasting gap could have touched is a violation. */
-  void checkConclusive(RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs) {
+  /**
+   * Each true failure that no race and no lasting gap could have touched is a violation.
+   *
+   * @param lateNs the earliest time of a partly late event that can change an instance
+   * @param late all that are partly late, whose own failures are excused
+   */
+  void checkConclusive(
+      RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs, List<TrueEvent> late) {
     long doubtedNs = Math.min(Math.min(lossNs, lateNs), gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
@@ -185,6 +191,7 @@ final class BindingJudge {
             .forEach(certain::add);
       }
     }
+    late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
     certain.removeIf(
         window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);

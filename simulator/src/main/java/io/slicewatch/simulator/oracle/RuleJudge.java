@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.rules.ast.Transition;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -46,6 +47,7 @@ final class RuleJudge {
   private final TimeScale scale;
   private final Set<Trigger> triggers = new LinkedHashSet<>();
   private final Set<String> types;
+  private final Set<String> changingTypes;
   private final List<TrueEvent> events;
 
   /** The indexes of the events, by each binding that they have. */
@@ -62,6 +64,14 @@ final class RuleJudge {
     this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
+    this.changingTypes =
+        history.versions().stream()
+            .flatMap(version -> version.rule.states().stream())
+            .flatMap(state -> state.on().stream())
+            .filter(line -> line.target() != Transition.STAY || !line.assignments().isEmpty())
+            .flatMap(line -> line.triggers().stream())
+            .map(Trigger::event)
+            .collect(Collectors.toSet());
     this.events =
         trace.events().stream().filter(event -> types.contains(event.emission().type())).toList();
     for (int i = 0; i < events.size(); i++) {
@@ -103,8 +113,9 @@ final class RuleJudge {
           stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
-      judge.checkWithdrawals(firstPartlyLateNs(slice, gapReports));
-      judge.checkConclusive(history, untilNs, mayDoubtDates, firstPartlyLateNs(slice, own));
+      judge.checkWithdrawals(firstChangeNs(partlyLate(slice, gapReports)));
+      List<TrueEvent> late = partlyLate(slice, own);
+      judge.checkConclusive(history, untilNs, mayDoubtDates, firstChangeNs(late), late);
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -239,7 +250,7 @@ final class RuleJudge {
   /**
    * An event that might rightly have been refused can be accepted, and late for part of its bound.
    */
-  private long firstPartlyLateNs(Slice slice, List<Verdict> reports) {
+  private List<TrueEvent> partlyLate(Slice slice, List<Verdict> reports) {
     List<Verdict.Gap> late =
         reports.stream()
             .flatMap(verdict -> verdict.gaps().stream())
@@ -251,9 +262,21 @@ final class RuleJudge {
             late.stream()
                 .anyMatch(gap ->
                     gap.source().equals(event.emission().client())
-                        && gap.fromNs() <= event.latestNs()
-                        && event.earliestNs() <= gap.untilNs()))
+                        && gap.fromNs() <= inClusterTime(event, event.latestNs())
+                        && inClusterTime(event, event.earliestNs()) <= gap.untilNs()))
         .filter(event -> tenant.history().mayBeLost(event.emission()))
+        .toList();
+  }
+
+  /** Converts one end of an event's bounds by the event's own time, so that it keeps its width. */
+  private long inClusterTime(TrueEvent event, long endNs) {
+    return endNs + scale.toClusterTime(event.timeNs()) - event.timeNs();
+  }
+
+  /** The earliest time of those of some events that can change an instance. */
+  private long firstChangeNs(List<TrueEvent> some) {
+    return some.stream()
+        .filter(event -> changingTypes.contains(event.emission().type()))
         .mapToLong(TrueEvent::earliestNs)
         .min()
         .orElse(Long.MAX_VALUE);
