@@ -12,13 +12,23 @@ children in one turn, and a read from disk counted as no work.
 **Test.** `MemoryUseTest.aParentsEventReadsOnlySomeChildrenFromDiskInATurn`. On real processes, the other rule's latest alert came after 1.1 s while 300,000 children
 were reported.
 
-**Left.** The hot key's half is not fixed: shorter pages were the wrong guess, or too little. Both runs on real processes failed, on a machine with a load of 60 to 90.
-In the one that cut the key out, alerts were up to 103 s late, and three pieces were still fetching their state at the end. In the other no cut was made, and alerts were 64 s late,
-so the load explains a part. Each piece still scans the whole donor, since rows are not stored in the order of their positions.
-`MemoryUseTest.theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk` shows that, and is marked as expected to fail.
+**The hot key's half** was not helped by shorter pages: alerts were 97 s to 112 s late on real processes, and some pieces never got their state. With the instances in memory it was 7.7 s. A trace of each copy's phase showed three causes.
 
-It was run once more, on four cores of a shared machine. All 400 probes were reported, the latest after 97 s. The control, with the same cut in eight and the instances in memory, gave 7.7 s.
-So the disk is the cause, and the cut does get on: 15 of the 16 new copies ran at the end. By reading, each of them has its donor read all its idle rows from disk, on the thread that checks, and four at a time.
-Giving donations a smaller share of that thread would only put off the relief of a donor that is overloaded already. One scan must serve all the pieces, which needs their pages staged on disk, since they fetch at their own pace. That was not built.
+| Cause | Fix | Latest alert |
+|---|---|---|
+| Every piece had its donor read all its idle rows, since rows are in no order of positions | The top 16 bits of each cold row's position are listed in sheets, which are on disk too (`Whereabouts`). A snapshot of a range skips the pages that have none in it. Narrow pieces now run after about 10 s | 112 s and 52 s |
+| The donor of a wide piece gave it a third of its thread, and spent the rest on the hot key. Its turns took seconds, and the receiver often shared a thread with the other donor | A donor that is late rests eight times as long as it works, while a piece fetches from it | 30 s, with the next |
+| After 4 s without a page, a transfer started again from nothing | Both sides wait 0.1 s longer for each page so far, up to 20 s | |
 
-**Cost.** A donation takes more round trips. Not measured.
+Each figure is one run of the first script, with three nodes and the load on four cores of a busy machine.
+
+**Dropped.** The first list of positions was in memory. It took 2 bytes for each idle instance, and so broke the limit of 5 that `MemoryUseTest` holds them to.
+
+**Tests.** `MemoryUseTest.theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk` and `SlowTransferTest.aLongTransferDoesNotStartAgainAfterFiveSilentSeconds` failed before. `piecesOfAStateOnDiskHaveEveryInstanceBetweenThem` checks that no row is skipped wrongly.
+The longer rest has no test, since simulated turns take no time.
+
+**Cost.** About 3% more disk for small idle rows, 32 KiB for each copy that has any, and a hash of each row's keys when its page goes to disk. A donor that dies late in a long transfer is given up after 20 s instead of 4.
+
+**Left.** The cut now ends, but alerts wait for one reading of the shard's idle rows: 30 s for 330 MB there, so the first script, which allows 15 s, still fails. Until the widest piece has its state, only the donor covers those positions,
+and it still takes the hot key's events too. It would have to drop the positions of pieces that are live, which means a copy whose range changes, in its timers, checkpoints, digests and the map.
+`SlowTransferTest.aDonorIsRelievedOfOnePieceWhileAnotherStillFetches` shows that, and is expected to fail.

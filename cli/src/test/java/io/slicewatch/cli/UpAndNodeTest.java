@@ -323,6 +323,16 @@ class UpAndNodeTest {
     assertThat(mapless.exitValue()).isEqualTo(3);
     assertThat(successor.isAlive()).isTrue();
     awaitMembers(client, first, 3);
+
+    // The successor loses its disk, and the old machine calls first.
+    successor.destroyForcibly().onExit().join();
+    Process early = startNode("old", port + 2, "--bind=127.0.0.2");
+    assertThat(early.waitFor(Duration.ofSeconds(10))).isFalse();
+    Process third = startNode("third", port + 2, "--join=" + first);
+
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == third.pid());
+    assertThat(early.waitFor(Duration.ofSeconds(90))).isTrue();
+    assertThat(third.isAlive()).isTrue();
   }
 
   @Test

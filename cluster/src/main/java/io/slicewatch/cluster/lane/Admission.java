@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
  * it must: when the log has stalled, a disk is full, or a new primary finds its shards far behind.
  */
 final class Admission {
-  /** How far the log may run ahead of what the shards have taken in. */
-  private static final long SHARD_WINDOW_NS = 5_000_000_000L;
+  /** How far the log may run ahead of what the shards have taken in, at most. */
+  private static final long SHARD_WINDOW_NS = Backlog.WINDOW_NS;
 
   /** After an outage the shards are far behind in time but not in work, so this much is let in. */
   private static final long STARTING_BYTES = 8L << 20;
@@ -45,6 +45,7 @@ final class Admission {
   private final Log log;
   private final LongSupplier takenNs;
   private final long termStartNs;
+  private final Backlog backlog;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
@@ -61,6 +62,7 @@ final class Admission {
     this.log = log;
     this.takenNs = takenNs;
     this.termStartNs = termStartNs;
+    this.backlog = new Backlog(termStartNs);
   }
 
   /**
@@ -142,11 +144,15 @@ final class Admission {
   }
 
   private long shardsHorizonNs(long commonNs, long writtenBytes, long nowNs) {
+    long windowNs = backlog.windowNs(commonNs, writtenBytes, takenNs.getAsLong(), nowNs);
     shardsHaveCaughtUp |= takenNs.getAsLong() + SHARD_WINDOW_NS >= nowNs;
     if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
       return nowNs + SHARD_WINDOW_NS;
     }
     long doneNs = Math.min(takenNs.getAsLong(), isCutOff ? nowNs : commonNs);
-    return Math.max(termStartNs, doneNs) + SHARD_WINDOW_NS;
+    long fromNs = Math.max(termStartNs, doneNs);
+    // A window that shrinks takes back no credit that emitters have been told.
+    return Math.clamp(
+        Math.min(horizonNs, nowNs + AMPLE_NS), fromNs + windowNs, fromNs + SHARD_WINDOW_NS);
   }
 }

@@ -354,6 +354,15 @@ final class Checker {
     return intake;
   }
 
+  /** See {@link Pace#setGivingPiece}. A rest that is no longer of use ends at once. */
+  void setGivingPiece(boolean isGiving) {
+    if (pace.setGivingPiece(isGiving) && turn != null) {
+      turn.cancel();
+      turn = null;
+      turnAfter(0);
+    }
+  }
+
   Pace pace() {
     return pace;
   }

@@ -24,14 +24,18 @@ final class Donations {
   private static final int PAGE_CHUNKS = 4;
 
   private static final int MAX_OPEN = 4;
-  private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
+  private static final long LEAST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MOST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PATIENCE_NS_A_PAGE = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final class Donation {
     final StateWriter state;
+    final boolean isPiece;
     @Nullable StatePage lastSent;
     long askedNs;
 
-    Donation(StateWriter state) {
+    Donation(StateWriter state, boolean isPiece) {
+      this.isPiece = isPiece;
       this.state = state;
     }
 
@@ -61,7 +65,7 @@ final class Donations {
           || !checker.makeWayForSave()) {
         return new StateRefused(request.transfer(), false);
       }
-      donation = new Donation(checker.save(range));
+      donation = new Donation(checker.save(range), !range.equals(home.range));
       byTransfer.put(request.transfer(), donation);
     }
     donation.askedNs = home.context.monotonicNs();
@@ -69,8 +73,22 @@ final class Donations {
     if (page == null || (request.page() == page.page() + 1 && !page.last())) {
       page = nextPage(request, donation.state);
       donation.lastSent = page;
+      tellPace();
     }
     return page;
+  }
+
+  private void tellPace() {
+    checker.setGivingPiece(
+        byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isPiece));
+  }
+
+  /**
+   * How long either side waits for the other. A transfer that starts again loses all its pages, so
+   * a long one outlasts the long turns of an overloaded thread.
+   */
+  static long patienceNs(int pages) {
+    return Math.min(MOST_PATIENCE_NS, LEAST_PATIENCE_NS + pages * PATIENCE_NS_A_PAGE);
   }
 
   private static StatePage nextPage(FetchState request, StateWriter state) {
@@ -92,11 +110,13 @@ final class Donations {
     long nowNs = home.context.monotonicNs();
     for (Iterator<Donation> each = byTransfer.values().iterator(); each.hasNext(); ) {
       Donation donation = each.next();
-      if (nowNs - donation.askedNs > EXPIRY_NS) {
+      int pages = donation.isOpen() && donation.lastSent != null ? donation.lastSent.page() : 0;
+      if (nowNs - donation.askedNs > patienceNs(pages) * 3 / 2) {
         donation.state.close();
         each.remove();
       }
     }
+    tellPace();
   }
 
   void close() {

@@ -15,11 +15,15 @@ import java.util.concurrent.TimeUnit;
 final class Pace {
   private static final long TELL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final int TURNS_FOR_PIECES = 8;
+  private static final long MOST_REST_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final Home home;
   private final RightOfWay rightOfWay;
   private final Rank rank = new Rank();
   private List<ShardCopy> others = List.of();
   private boolean live;
+  private boolean isGivingPiece;
   private boolean isBeingCopied;
   private long reachedNs = Long.MIN_VALUE / 2;
   private boolean backlogged;
@@ -89,13 +93,17 @@ final class Pace {
 
   /**
    * Under a long overload nothing is spare, and a new copy would never get its state or catch up.
-   * So a copy whose alerts are late in any case leaves a third of its time to that.
+   * So a copy whose alerts are late in any case leaves a third of its time to that. One that is
+   * being cut leaves nearly all, while pieces fetch from it: only they can end its overload.
    */
   private long restNs(Rank.Role role, long turnNs, long nowNs) {
     if (role == Rank.Role.GIVES_WAY) {
       return rightOfWay.restNs(turnNs, nowNs);
     }
     boolean late = !Rank.isPrompt(reachedNs, home.services.clock().nowNs());
+    if (late && isGivingPiece) {
+      return Math.min(MOST_REST_NS, TURNS_FOR_PIECES * turnNs);
+    }
     return isBeingCopied && late ? turnNs / 2 : 0;
   }
 
@@ -107,6 +115,17 @@ final class Pace {
       Standing standing = new Standing(reachedNs, asks);
       others.forEach(other -> home.context.send(Address.shard(other.node(), other.id()), standing));
     }
+  }
+
+  /**
+   * Says whether a piece of this copy's range is fetching its state from here. Returns whether that
+   * has just ended.
+   */
+  boolean setGivingPiece(boolean isGiving) {
+    boolean hasEnded = isGivingPiece && !isGiving;
+    isGivingPiece = isGiving;
+    restsUntilNs = hasEnded ? home.context.monotonicNs() : restsUntilNs;
+    return hasEnded;
   }
 
   /** The time until the next turn may start. */

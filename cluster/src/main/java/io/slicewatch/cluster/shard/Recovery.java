@@ -43,7 +43,6 @@ final class Recovery {
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long UPGRADE_PATIENCE_NS = TimeUnit.MINUTES.toNanos(2);
-  private static final int TRIES_PER_PAGE = 8;
 
   /** Reading the whole log is slow, so a copy that is not a founder first fails this often. */
   private static final int FAILURES_BEFORE_REPLAY = 8;
@@ -271,7 +270,8 @@ final class Recovery {
   }
 
   private void ask(Transfer current) {
-    if (current.tries++ == TRIES_PER_PAGE || home.map().shard(current.donor.id()) == null) {
+    if (current.tries++ >= Donations.patienceNs(current.page) / RETRY_NS
+        || home.map().shard(current.donor.id()) == null) {
       fail(current, "it does not answer");
     } else {
       request(current);

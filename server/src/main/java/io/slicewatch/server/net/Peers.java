@@ -224,6 +224,10 @@ public final class Peers implements AutoCloseable {
         .map(link -> link.hello)
         .filter(other -> other.branch() == branch)
         .filter(other -> hasListedFolder(other) || !hasListedFolder(hello))
+        // Of two unlisted folders at one address, the controller will list the one that it leads
+        // to.
+        .filter(other ->
+            listed == null || hasListedFolder(other) || !other.endpoint().equals(hello.endpoint()))
         .findFirst()
         .map(other -> {
           if (listed == null) {

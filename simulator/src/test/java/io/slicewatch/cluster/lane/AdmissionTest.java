@@ -53,6 +53,52 @@ class AdmissionTest implements Log {
     assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
   }
 
+  @Test
+  void aSurgeIsLetInForNoMoreThanTheShardsTakeInSomeSeconds() {
+    Load load = new Load();
+    load.play(100, 0.5);
+    load.play(100, 3);
+
+    assertThat(load.mostWaitingBytes).isLessThan(9 * Load.CAPACITY);
+    assertThat(load.admission.pressure()).isEqualTo(LaneStatus.Pressure.SHARDS);
+  }
+
+  @Test
+  void aSteadyLoadIsLetInForFourSecondsWhileTheShardsStandStill() {
+    Load load = new Load();
+    load.play(100, 0.9);
+    load.speed = 0;
+    load.play(40, 0.9);
+
+    assertThat(load.admission.horizonNs()).isGreaterThan(nowNs);
+  }
+
+  /** Sources that send all that they may, and shards that take so many bytes a second. */
+  private final class Load {
+    static final long CAPACITY = 20 << 20;
+    long takenNs = nowNs;
+    final Admission admission = new Admission(AdmissionTest.this, () -> takenNs, nowNs);
+    long frontierNs = nowNs;
+    long writtenBytes;
+    long mostWaitingBytes;
+    double speed = 1;
+
+    void play(int ticks, double multiple) {
+      double bytesPerNs = multiple * CAPACITY / SECOND;
+      for (int i = 0; i < ticks; i++) {
+        nowNs += SECOND / 10;
+        admission.update(state, writtenBytes, nowNs);
+        long nextNs = Math.clamp(admission.horizonNs(), frontierNs, nowNs);
+        writtenBytes += (long) ((double) (nextNs - frontierNs) * bytesPerNs);
+        frontierNs = nextNs;
+        state.frontier(new LaneFrontier(frontierNs, Map.of(), 0, 0));
+        takenNs = Math.min(frontierNs, takenNs + (long) (speed / multiple * SECOND / 10));
+        mostWaitingBytes =
+            Math.max(mostWaitingBytes, (long) ((double) (frontierNs - takenNs) * bytesPerNs));
+      }
+    }
+  }
+
   private void tick(int ticks, boolean frontierMoves) {
     for (int i = 0; i < ticks; i++) {
       nowNs += SECOND / 10;

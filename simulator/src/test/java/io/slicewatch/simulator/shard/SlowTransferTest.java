@@ -1,0 +1,82 @@
+package io.slicewatch.simulator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Request.Shuffle.Move;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.StatePage;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A new copy's state is slow to come, as it is from a donor's disk. */
+class SlowTransferTest {
+  private static final Shape ONE_SHARD = new Shape(4, 4, 1, 1, 1L << 30, Duration.ofSeconds(30));
+  private static final String RULES =
+      """
+      event put(id: key, text: text)
+      rule kept per id {
+        var last: text = ""
+        state start { on put set last = text -> open }
+        state open  { after 1d fail f"{last}" -> done }
+      }
+      """;
+
+  @Test
+  void aLongTransferDoesNotStartAgainAfterFiveSilentSeconds() {
+    try (ShardRig rig = new ShardRig(RULES, ONE_SHARD)) {
+      Application source = rig.source("app", "put");
+      rig.play(
+          100_000, 10, i -> source.emit("put", Map.of("id", "a" + i, "text", "x".repeat(400))));
+      rig.run(5);
+      List<FetchState> asked = new ArrayList<>();
+      rig.world
+          .network()
+          .addObserver((_, _, message) -> {
+            if (message instanceof FetchState request) {
+              asked.add(request);
+            }
+          });
+      rig.world
+          .network()
+          .setFilter((_, _, message) -> message instanceof StatePage page && page.page() == 30);
+      rig.shuffle(Move.MOVE_SHARD, 0);
+      rig.await(() -> asked.stream().anyMatch(request -> request.page() == 30));
+      long transfer = asked.getLast().transfer();
+      rig.run(5);
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.await(rig::isSettled);
+
+      assertThat(asked.getLast().transfer()).isEqualTo(transfer);
+    }
+  }
+
+  @Test
+  @KnownBug("H14")
+  void aDonorIsRelievedOfOnePieceWhileAnotherStillFetches() {
+    try (ShardRig rig = new ShardRig(RULES, ONE_SHARD)) {
+      Application source = rig.source("app", "put");
+      ShardCopy donor = rig.copies().getFirst();
+      rig.play(1000, 70, i -> source.emit("put", Map.of("id", "a" + i, "text", "")));
+      rig.world
+          .network()
+          .setFilter((_, _, message) ->
+              message instanceof FetchState request && request.firstPosition() != 0);
+      rig.shuffle(Move.SPLIT_SHARD, 0);
+      rig.await(
+          () -> rig.copies().stream().filter(copy -> copy.live() && !copy.leaving()).count() == 2);
+      long before = rig.status(donor).events();
+
+      rig.play(1000, 1, i -> source.emit("put", Map.of("id", "b" + i, "text", "")));
+      rig.run(1);
+
+      assertThat(rig.status(donor).events() - before).isLessThan(1000);
+    }
+  }
+}
