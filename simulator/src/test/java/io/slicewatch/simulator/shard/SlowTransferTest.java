@@ -53,7 +53,7 @@ class SlowTransferTest {
       rig.world.network().setFilter((_, _, _) -> false);
       rig.await(rig::isSettled);
 
-      assertThat(asked.getLast().transfer()).isEqualTo(transfer);
+      assertThat(asked).anyMatch(request -> request.transfer() == transfer && request.page() == 31);
     }
   }
 
