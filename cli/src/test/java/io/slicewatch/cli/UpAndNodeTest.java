@@ -216,6 +216,19 @@ class UpAndNodeTest {
     assertThat(exit).isEqualTo(client.status().path("nodes").size() == 3 ? 3 : 0);
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aNodeThatIsNotReadyKeepsNoClientWaitingEither() throws IOException {
+    int port = LocalCluster.freePorts(1);
+    startNode("alone", port, "--init");
+
+    assertThat(
+            answerTo(
+                port, "POST /v1/events HTTP/1.0\r\nContent-Length: 13\r\n\r\n{\"event\":\"a\"}"))
+        .contains(" 503 ")
+        .containsIgnoringCase("Retry-After: 0");
+  }
+
   private static String answerTo(int port, String request) {
     try (Socket client = connectAtOnce(port)) {
       client.getOutputStream().write(request.getBytes(UTF_8));

@@ -97,11 +97,11 @@ public final class ClusterAccess {
     return view;
   }
 
-  /** The view of a node that thinks that events can be accepted. */
+  /** The same, of one that thinks that events can be accepted. Lanes may hear of no other. */
   public Reply.NodeView readyView() {
     Reply.NodeView view = memberView();
     if (view.notReady() != null) {
-      throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
+      throw HttpFailure.elsewhere("this node is not ready: " + view.notReady());
     }
     return view;
   }
