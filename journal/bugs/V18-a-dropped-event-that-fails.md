@@ -18,22 +18,15 @@ State: partly fixed
 
 **Cost.** Destinations that take suspects get these too. A noted end takes about 130 bytes, and checkpoints have one more map. More late events name their binding.
 
-## Sources that nobody knew to be silent
+**Left.** The guilty binding is named, but is no suspect, if its instance timed out, or if the source was a newcomer or stayed silent for over 5 minutes. `GapsInRacesTest.alsoIfNobodyKnewThatItsSourceWasSilent` is the known bug.
 
-A newcomer's late event met no noted end, so the guilty binding was named, but was no suspect.
+Take one door that was locked and unlocked, and one that never was. Neither has a row, so only a record of ended instances tells them apart. A late event may be of any age and any key, so that record needs a bit or more
+for every instance that there ever was, and no bounded memory holds it. For recent ends a record is possible, at a price:
 
-**Fix.** Ends are now noted at all times, for 20 s: those by an event that does not itself fail, in a state where some type always fails. A rule keeps at most 20,000 in a shard, so healthy traffic cannot fill the memory.
-`GapsInRacesTest.alsoIfNobodyKnewThatItsSourceWasSilent` fails without that.
-
-**Cost.** Such an end takes 2 to 3 µs on a busy machine. For `no open after lock until unlock`, where every second event was one, the engine went from about 0.4 to 1.2 to 2.6 µs an event. Rules with no such line pay nothing.
-A rule keeps up to 2.2 MB in each shard. Past 20,000, which ends are known depends on how shards are cut.
-
-**What failed.** A rule that is watched at all shared no rows with other rules, which `SharedRowsTest` noticed. Watching ends needs only each key's order, so those rules now share again.
-
-**Left.** The guilty binding is named, but is no suspect, if its instance timed out, or ended longer ago than that. Take one door that was locked and unlocked, and one that never was. Neither has a row, so only a record of
-ended instances tells them apart. A late event may be of any age and any key, so that record needs a bit or more for every instance that there ever was, and no bounded memory holds it. How far back a bounded record reaches is a choice of costs:
-
-| Course | Why it was not taken |
+| Course | Outcome |
 |---|---|
-| Note the ends by timers too | Nearly every instance of the commonest rules ends so. They would run several times slower, and 20,000 ends would cover a few milliseconds |
-| Call both doors suspects once the record is too short | It is the safest for the guilty one, since default destinations hear no plain notice. But nearly all late events of a backlog would be suspects, which is N61. No answer is false either way: both doors are `inconclusive` |
+| Note ends at all times, for 20 s, and at most 20,000 for a rule in a shard | Built, and it passed the known bug. It was undone for [N284](N284-recent-ends-fill-the-memory.md) |
+| A filter of fixed size, which errs towards a suspect | It has the same cost in time. What it wrongly has would depend on how shards are cut, and so would verdicts |
+| Call both doors suspects | It is the safest for the guilty one, since default destinations hear no plain notice. But nearly all late events would be suspects, which is N61 |
+
+No answer is false: both doors are `inconclusive`. For recent ends this is a choice of costs, and not a proof that no fix exists.

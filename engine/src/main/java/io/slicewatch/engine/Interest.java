@@ -2,7 +2,8 @@ package io.slicewatch.engine;
 
 /**
  * Which of one rule's steps the {@link GapHooks} want to see. Unless this is {@link #IDLE}, they
- * also get the rule's verdicts and advances. Nobody changes the arrays.
+ * also get the rule's verdicts and advances, and every call comes in order of time. Nobody changes
+ * the arrays.
  *
  * @param events by trigger, for {@link GapHooks#beforeEvent}
  * @param untraced by trigger and then by state plus one, for {@link GapHooks#untraced}
@@ -10,26 +11,13 @@ package io.slicewatch.engine;
  * @param sieve spares {@link GapHooks#beforeEvent} the events of bindings that it has nothing on
  * @param expectsTimeouts whether an overflow is losing events that would end rows before their
  *     deadlines. This is only a hint
- * @param needsOrder whether the rule's steps must all come in order of time, and not only each
- *     binding's
  */
 public record Interest(
     boolean[] events,
     boolean[][] untraced,
     boolean[] timers,
     Sieve sieve,
-    boolean expectsTimeouts,
-    boolean needsOrder) {
-  /** Makes one that needs order. */
-  public Interest(
-      boolean[] events,
-      boolean[][] untraced,
-      boolean[] timers,
-      Sieve sieve,
-      boolean expectsTimeouts) {
-    this(events, untraced, timers, sieve, expectsTimeouts, true);
-  }
-
+    boolean expectsTimeouts) {
   /** Tells from a binding's hash, and as things are now, whether its event may matter. */
   public interface Sieve {
     Sieve ALL = (_, _) -> true;
@@ -40,7 +28,7 @@ public record Interest(
 
   /** Nothing of the rule needs to be seen, and its verdicts go straight to the sink. */
   public static final Interest IDLE =
-      new Interest(new boolean[0], new boolean[0][], new boolean[0], Sieve.ALL, false, false);
+      new Interest(new boolean[0], new boolean[0][], new boolean[0], Sieve.ALL, false);
 
   public boolean isIdle() {
     return events.length == 0;

@@ -54,6 +54,9 @@ public final class Doubts implements GapHooks {
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = everyEvent();
 
+  private static final Interest FAILURES =
+      new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
+
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
@@ -64,10 +67,6 @@ public final class Doubts implements GapHooks {
   private final Ledger ledger = new Ledger();
   private final Herald herald;
   private final BitSet started = new BitSet();
-
-  /** The rules that are known to need no tracker while they have no doubt. */
-  private final BitSet plain = new BitSet();
-
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
 
@@ -84,25 +83,13 @@ public final class Doubts implements GapHooks {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);
       tracker =
-          tracker == null && (startsGapInStretch(rule) || notesEnds(rule))
+          tracker == null && startsGapInStretch(rule)
               ? tracker(engine.program().rule(rule))
               : tracker;
       Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
-      return !own.needsOrder() && isGapComing(rule) ? withFailures(own) : own;
+      return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;
-  }
-
-  private static Interest withFailures(Interest own) {
-    return new Interest(new boolean[1], own.untraced(), own.timers(), Interest.Sieve.ALL, false);
-  }
-
-  private boolean notesEnds(int rule) {
-    if (plain.get(rule) || engine.cutNs(rule) >= engine.program().rule(rule).untilNs()) {
-      return false;
-    }
-    plain.set(rule, Hindsight.interestIn(engine.program().rule(rule)).isIdle());
-    return !plain.get(rule);
   }
 
   private boolean startsGapInStretch(int rule) {

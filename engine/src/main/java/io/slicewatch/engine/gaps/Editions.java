@@ -50,7 +50,7 @@ final class Editions {
   /** While an edit lies ahead, adds every event and timer, so that its time is not missed. */
   static Interest interestOf(Tracker tracker) {
     Interest own = tracker.interest();
-    if (!own.needsOrder() || tracker.cases.shape().version.nextEditNs() == Long.MAX_VALUE) {
+    if (own.isIdle() || tracker.cases.shape().version.nextEditNs() == Long.MAX_VALUE) {
       return own;
     }
     boolean[] all = new boolean[Math.max(own.events().length, own.timers().length)];

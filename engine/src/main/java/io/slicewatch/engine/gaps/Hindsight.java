@@ -4,16 +4,12 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Line;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +19,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row tells of its own life. An instance that has ended leaves nothing, so while a silent
  * source may yet send late events, those that an event ends are noted here, if one of that source's
- * types would have failed in them. Timers end far too many for that. Nobody knows when a newcomer
- * is silent, so the ends of the last seconds are noted at all times, in every state where some type
- * fails.
+ * types would have failed in them. Timers end far too many for that.
  */
 final class Hindsight {
   /** A source that stays silent must not fill the memory. */
   static final long WATCHED_FOR_NS = 300_000_000_000L;
-
-  private static final long RECENT_NS = 20_000_000_000L;
-
-  /** Healthy traffic must not either. */
-  private static final int MOST_RECENT = 20_000;
 
   private static final int MOST_STAYS = 8;
   private static final int UNKNOWN = -1;
@@ -56,16 +45,12 @@ final class Hindsight {
   private final Cases cases;
   private final BindingMap stays;
 
-  /** Which of these a shard has given up to fit depends on its range. No violation does. */
-  private final BindingMap recent;
-
   /** By state. It follows from the open gaps, and so is not stored. */
   private final long[] watchedUntilNs;
 
-  Hindsight(Cases cases, Room room, Program program) {
+  Hindsight(Cases cases, BindingMap stays) {
     this.cases = cases;
-    this.stays = new BindingMap(room, program, new int[0]);
-    this.recent = new BindingMap(room, program, new int[0], (_, _, _) -> 0);
+    this.stays = stays;
     this.watchedUntilNs = new long[cases.shape().version.mostStates()];
   }
 
@@ -94,37 +79,8 @@ final class Hindsight {
             .anyMatch(trigger -> alwaysFails(trigger, state));
   }
 
-  /** Whether a trigger may end an instance, with no verdict, in a state where some type fails. */
-  static boolean isAlwaysWatched(RuleVersion rule, int trigger, int state) {
-    return rule.route(trigger).mask() == rule.fullMask()
-        && Arrays.stream(rule.route(trigger).lines(state))
-            .anyMatch(line -> line.target() == Line.DONE && !line.fails())
-        && IntStream.range(0, rule.rule().triggers().size())
-            .anyMatch(other -> alwaysFails(rule.route(other).lines(state)));
-  }
-
-  /** What must be seen of a rule that has no doubt. */
-  static Interest interestIn(RuleVersion rule) {
-    int triggers = rule.rule().triggers().size();
-    boolean[][] ends = new boolean[triggers][rule.stateCount() + 1];
-    boolean hasAny = false;
-    for (int trigger = 0; trigger < triggers; trigger++) {
-      for (int state = 0; state < rule.stateCount(); state++) {
-        ends[trigger][state + 1] = isAlwaysWatched(rule, trigger, state);
-        hasAny |= ends[trigger][state + 1];
-      }
-    }
-    return hasAny
-        ? new Interest(
-            new boolean[triggers], ends, new boolean[0], Interest.Sieve.ALL, false, false)
-        : Interest.IDLE;
-  }
-
   private boolean alwaysFails(int trigger, int state) {
-    return alwaysFails(cases.shape().lines(trigger, state));
-  }
-
-  private static boolean alwaysFails(Line[] lines) {
+    Line[] lines = cases.shape().lines(trigger, state);
     return lines.length > 0 && lines[0].fails() && lines[0].source().guard() == null;
   }
 
@@ -138,12 +94,10 @@ final class Hindsight {
 
   /** Forgets what is over by a time, and tells whether fewer states are now watched. */
   boolean pass(long timeNs) {
-    for (BindingMap map : List.of(stays, recent)) {
-      for (Binding due = map.firstDueBy(timeNs); due != null; due = map.firstDueBy(timeNs)) {
-        map.remove(due);
-      }
-      map.trim();
+    for (Binding due = stays.firstDueBy(timeNs); due != null; due = stays.firstDueBy(timeNs)) {
+      stays.remove(due);
     }
+    stays.trim();
     boolean hasEnded = false;
     for (int state = 0; state < watchedUntilNs.length; state++) {
       if (watches(state) && watchedUntilNs[state] <= timeNs) {
@@ -157,37 +111,20 @@ final class Hindsight {
   /** Takes an event that is about to end its own binding's row. */
   void ending(Occasion.Event event, int state) {
     long timeNs = event.timeNs();
-    if (timeNs <= watchedUntilNs[state]) {
-      note(stays, event, state, watchedUntilNs[state]);
-    } else if (cases.shape().healthy.inUntraced(event.route().trigger(), state)) {
-      note(recent, event, state, Value.later(timeNs, RECENT_NS));
-      while (recent.size() > MOST_RECENT) {
-        recent.remove(Objects.requireNonNull(recent.firstDueBy(recent.firstDueNs())));
-      }
-    }
-  }
-
-  private void note(BindingMap map, Occasion.Event event, int state, long keptUntilNs) {
     Binding binding = event.binding();
-    Instance row = cases.rowOf(binding);
+    Instance row = timeNs <= watchedUntilNs[state] ? cases.rowOf(binding) : null;
     if (row != null) {
-      List<Stay> all = new ArrayList<>(staysIn(map, binding, event.timeNs()));
-      all.add(new Stay(state, row.story().enteredNs(), event.timeNs(), keptUntilNs));
+      List<Stay> all = new ArrayList<>(staysOf(binding, timeNs));
+      all.add(new Stay(state, row.story().enteredNs(), timeNs, watchedUntilNs[state]));
       ByteWriter out = new ByteWriter(64);
       DoubtCodec.writeAll(
           out, all.subList(Math.max(0, all.size() - MOST_STAYS), all.size()), Stay::write);
-      map.put(binding, out.toArray(), all.stream().mapToLong(Stay::keptUntilNs).max().orElse(0));
+      stays.put(binding, out.toArray(), all.stream().mapToLong(Stay::keptUntilNs).max().orElse(0));
     }
   }
 
   private List<Stay> staysOf(Binding binding, long nowNs) {
-    List<Stay> all = new ArrayList<>(staysIn(stays, binding, nowNs));
-    all.addAll(staysIn(recent, binding, nowNs));
-    return all;
-  }
-
-  private static List<Stay> staysIn(BindingMap map, Binding binding, long nowNs) {
-    byte[] bytes = map.get(binding);
+    byte[] bytes = stays.get(binding);
     List<Stay> all =
         bytes == null ? List.of() : new ByteReader(bytes, 0, bytes.length).readAll(Stay::read);
     return all.stream().filter(stay -> stay.keptUntilNs >= nowNs).toList();
@@ -274,10 +211,6 @@ final class Hindsight {
     }
     int first = story.openedState();
     return story.enteredFrom() == first && !cases.shape().loops(first) ? first : UNKNOWN;
-  }
-
-  BindingMap recent() {
-    return recent;
   }
 
   BindingMap map() {

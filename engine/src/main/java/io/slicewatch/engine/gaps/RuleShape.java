@@ -1,7 +1,6 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Interest;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Line;
@@ -33,9 +32,6 @@ final class RuleShape {
   final Feedback feedback;
   final Anything anything;
   final Preludes preludes;
-
-  /** The steps that must be seen even if nothing is in doubt. */
-  final Interest healthy;
 
   /** The triggers that can change an instance. Missing any other event causes no doubt. */
   final int[] writers;
@@ -122,7 +118,6 @@ final class RuleShape {
             && Arrays.stream(writers).allMatch(this::isFull)
             && triggersWith(line -> line.state() == 0 && line.fails()).findAny().isPresent();
     this.preludes = new Preludes(this);
-    this.healthy = Hindsight.interestIn(version);
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
     this.lullNs =

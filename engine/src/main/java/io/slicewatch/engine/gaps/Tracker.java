@@ -64,7 +64,7 @@ final class Tracker {
     this.cases = new Cases(new RuleShape(rule), engine, room);
     this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
-    this.hindsight = new Hindsight(cases, room, engine.program());
+    this.hindsight = new Hindsight(cases, new BindingMap(room, engine.program(), new int[0]));
     this.losses = new Losses(cases, judge, edges, hindsight);
     this.dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
     sidetracks.keepKeysIn(dropKeys);
@@ -90,7 +90,7 @@ final class Tracker {
     boolean hasCases =
         cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
-      return cases.shape().healthy;
+      return Interest.IDLE;
     }
     int index =
         (hasCases ? 1 : 0)
@@ -122,9 +122,7 @@ final class Tracker {
     }
     for (int trigger : shape.writers) {
       for (int state = 0; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] |=
-            (hindsight.watches(state) && shape.mayEnd(trigger, state))
-                || shape.healthy.inUntraced(trigger, state);
+        untraced[trigger][state + 1] |= hindsight.watches(state) && shape.mayEnd(trigger, state);
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
@@ -524,7 +522,7 @@ final class Tracker {
     boolean isOver =
         cutNs >= drainFromNs
             ? cases.table.size() == 0 && !timeline.hasOpenGapBefore(drainFromNs)
-            : !interest().needsOrder() && !timeline.hasOpenGap();
+            : interest().isIdle() && !timeline.hasOpenGap();
     return isOver && judge.heldBack.isEmpty();
   }
 
@@ -553,8 +551,7 @@ final class Tracker {
         judge.heldBack.map(),
         hindsight.map(),
         cases.lull.map(),
-        dropKeys,
-        hindsight.recent());
+        dropKeys);
   }
 
   /** Gives back the memory. */

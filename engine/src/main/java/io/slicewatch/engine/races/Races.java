@@ -130,7 +130,7 @@ public final class Races implements Lookahead, VerdictSink {
       RuleRaces races = ofRule(rule);
       races.forgetStretch();
       races.horizonNs = horizonNs;
-      races.mayMeetGaps = engine.gaps().interest(rule).needsOrder();
+      races.mayMeetGaps = !engine.gaps().interest(rule).isIdle();
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(

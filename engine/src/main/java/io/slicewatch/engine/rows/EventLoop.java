@@ -51,9 +51,7 @@ final class EventLoop {
       event = matched.fill(block, event, rules);
       endEvent = event;
       for (Guest guest : guests) {
-        RuleRun run = guest.table.run;
-        guest.steps.start(
-            matches, mayStepWithHost(run, rules, firstNs), watchers.interest(run.index));
+        guest.steps.start(matches, mayStepWithHost(guest.table.run, rules, firstNs));
       }
       applyMatches(block, 0, matches.firstOfGuests, firstNs);
       guests.forEach(guest -> guest.steps.stop());
@@ -62,14 +60,14 @@ final class EventLoop {
     }
   }
 
-  /** A guest's steps leave the trace's order, so nobody may need that or be waiting for them. */
+  /** A guest's steps leave the trace's order, so nobody may be watching or waiting for them. */
   private boolean mayStepWithHost(RuleRun run, BitSet rules, long firstNs) {
     return rules.get(run.index)
         && !matched.hasFlagged
         && !interruptions.has(run.index)
         && run.stoppedAtTrigger < 0
         && firstNs > engine.cutNs(run.index)
-        && !watchers.interest(run.index).needsOrder();
+        && watchers.interest(run.index).isIdle();
   }
 
   private void applyMatches(EventBlock block, int first, int end, long firstNs) {

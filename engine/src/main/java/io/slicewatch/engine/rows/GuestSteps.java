@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Interest;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ final class GuestSteps {
   private boolean hasLeftAny;
   private boolean hasTakenAny;
   private boolean wasAllowed;
-  private Interest interest = Interest.IDLE;
 
   /** The guest's matches that the host has yet to pass. */
   private int next;
@@ -37,8 +35,7 @@ final class GuestSteps {
   }
 
   /** Starts on new matches. Unless it is {@code allowed} to take some, all are left. */
-  void start(Matches matches, boolean allowed, Interest watched) {
-    interest = watched;
+  void start(Matches matches, boolean allowed) {
     int rule = guest.table.run.index;
     wasAllowed = allowed;
     hasTakenAny = false;
@@ -95,7 +92,7 @@ final class GuestSteps {
   void step(MatchedBlock matched, long hostMatch, int ref, long row, long annex, Frame frame) {
     int hash = matched.hash(hostMatch);
     Plan plan = planFor(matched, hostMatch, hash);
-    if (plan == null || interest.inUntraced(plan.trigger, guest.state)) {
+    if (plan == null) {
       return;
     }
     Line first = plan.firstLines[guest.state];

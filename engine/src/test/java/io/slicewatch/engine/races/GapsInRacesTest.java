@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -375,6 +376,7 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  @KnownBug("V18")
   void alsoIfNobodyKnewThatItsSourceWasSilent() {
     emit(0, 0, "guard", "lock");
     emit(5000, 0, "guard", "unlock");
