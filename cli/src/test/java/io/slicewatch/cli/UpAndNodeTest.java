@@ -216,6 +216,19 @@ class UpAndNodeTest {
     assertThat(exit).isEqualTo(client.status().path("nodes").size() == 3 ? 3 : 0);
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aNodeThatIsNotReadyKeepsNoClientWaitingEither() throws IOException {
+    int port = LocalCluster.freePorts(1);
+    startNode("alone", port, "--init");
+
+    assertThat(
+            answerTo(
+                port, "POST /v1/events HTTP/1.0\r\nContent-Length: 13\r\n\r\n{\"event\":\"a\"}"))
+        .contains(" 503 ")
+        .containsIgnoringCase("Retry-After: 0");
+  }
+
   private static String answerTo(int port, String request) {
     try (Socket client = connectAtOnce(port)) {
       client.getOutputStream().write(request.getBytes(UTF_8));
@@ -323,6 +336,16 @@ class UpAndNodeTest {
     assertThat(mapless.exitValue()).isEqualTo(3);
     assertThat(successor.isAlive()).isTrue();
     awaitMembers(client, first, 3);
+
+    // The successor loses its disk, and the old machine calls first.
+    successor.destroyForcibly().onExit().join();
+    Process early = startNode("old", port + 2, "--bind=127.0.0.2");
+    assertThat(early.waitFor(Duration.ofSeconds(10))).isFalse();
+    Process third = startNode("third", port + 2, "--join=" + first);
+
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == third.pid());
+    assertThat(early.waitFor(Duration.ofSeconds(90))).isTrue();
+    assertThat(third.isAlive()).isTrue();
   }
 
   @Test

@@ -187,7 +187,7 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   private boolean mayMeetGaps(int rule) {
-    return engine.gaps().interest(rule).needsOrder();
+    return !engine.gaps().interest(rule).isIdle();
   }
 
   /** Gets ready for the rows to take a stretch. */
