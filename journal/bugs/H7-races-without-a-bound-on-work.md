@@ -16,8 +16,8 @@ State: partly fixed
 | After a large race a timer may fire at any moment. If it starts itself, each round seemed able to end later than the last, so every event used up its 200,000 steps and was then left untried | A timer that fired before an event started the next by then. Such events are now tried, and those seeds take seconds |
 | A stretch's replays were one turn, which the shard's other rules waited for | A rule's replays stop after 500,000 steps, between any two moves, and go on in the next turn (`Hearing`). The rule stays at its cut, and slows intake only after 30 s, as in a storm |
 
-Two traps in the last. A hearing that ends with no progress must be remembered, or the same search would start again for ever and never be shown more. And the end of a rule's earlier, interrupted stretch must not
-clear what the hearing has picked.
+Three traps in the last. A hearing that ends with no progress must be remembered, or the same search would start again for ever and never be shown more. And the end of a rule's earlier, interrupted stretch must not
+clear what the hearing has picked. And a hearing is dropped if gaps have come to matter: the two places that asked that differed after a merge, and the search never ended. They are one method now.
 
 **Tests.** `LargeFamiliesTest`, `CostOfRacesTest`, and `EveryTruthPropertyTest.norOnTurnsOrMemory`, which stops the replays every few steps.
 

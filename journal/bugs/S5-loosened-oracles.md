@@ -38,12 +38,18 @@ the whole trace, with no handover. A step of a live instance that breaks both mu
 A second such review found that this check let one failure pay for many violations, and dropped a key once its old instance had ended. Its stricter form shows N172,
 [N171](N171-edit-shifts-a-keys-rounds.md) and what is left of V37, and found [N140](N140-failure-again-after-an-edit.md).
 
+Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N156-partly-late-reader-fails.md) and [N230](N230-overflow-in-a-race.md):
+
+| What was loose | Now |
+|---|---|
+| A partly late event excused the rest of its slice, and its gap's cluster time was compared with true time | One that changes no instance excuses only its own failure, and no withdrawal. The times are converted |
+| `EveryTruthPropertyTest` excused any violation in a slice with an overflow | Gone |
+| It demanded no proof through an event that changes nothing | It does, but for an untagged reader |
+
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
 **Left.**
 
-- Seed 63000155 has a suspect where the oracle demands a violation. That is [N130](N130-proofs-through-readers.md).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
-- `RuleJudge.firstPartlyLateNs` compares a gap's cluster time with true time, which can misjudge under wrong clocks, and one such event excuses the rest of its slice.
-- `faultcheck`'s failing of a lawful mass loss was not looked at.
+- `faultcheck` once failed a lawful mass loss of 1,107 drops. Reading its check did not show why, and it was not reproduced.
