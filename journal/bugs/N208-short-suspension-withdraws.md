@@ -10,5 +10,6 @@ The gap then went back on the promise, which is late news.
 **Fix.** A clock that has stopped has only ever promised too little, so such a gap now starts after the promises. The events' own bounds cover the rest. Its start is also exact, where it was rounded by up to an eighth of the suspension.
 
 **Test.** `ErrorBoundTest.theGapOfASuspensionStartsAfterEveryPromise`. I first blamed the rounding alone, and two tests of that passed without any fix. The simulator cannot show this, since no application runs while its sender does.
+The tester's script, with nine suspensions, passed once. It shows the bug in most runs, but not in all.
 
 **Cost.** None. **Left.** Emitters of earlier releases, and an adopter, still report such a gap from its own start.

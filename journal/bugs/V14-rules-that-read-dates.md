@@ -22,4 +22,7 @@ That includes every `at` deadline, which `ClockHolesTest.andSoIsADeadlineThatIs`
 An attempt to judge those from a verdict's evidence failed on paper. If cluster time is ahead, the event that would have been in time comes after the verdict. If it is behind, an earlier deadline of the binding would have fallen sooner, and
 the events in between would have met another state, which no evidence records. So it takes a second run of the rule with `time` shifted, from the start of the skew, which was not built.
 
+A second attempt took only a deadline that is long past when its state is entered, as in that test. That fails too. Had the binding's earlier lease lapsed a second before, then on the other date it would still run, the new lease would be ignored, and one return
+would save both. So even this needs to know of an instance that has ended, which no verdict does. The answer meanwhile is a suspect, and never false. Since [V13](V13-timers-forget-clock-error.md), with rules that measure over an hour, it stays one until cluster time is reset.
+
 My first test of the logged skew restarted the nodes, and passed without the fix too. The present one delays the verdict by a straggler, and fails without it.

@@ -109,6 +109,17 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
+  @Test
+  void timeLeansOnlyOnceATimerOfADayIsRemoved() {
+    applyRule("rule patient per id { expect ping followed by settle within 1d }");
+    setWallClocks(110);
+    run(300_000);
+    assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(MS));
+    applyRule("");
+    run(300_000);
+    assertThat(connect("lock").clusterTimeNs() - world.trueTimeNs()).isBetween(10 * MS, 30 * MS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-110, 110})
   void afterAStepOfTheWallClocksDatesAndTimersAreConclusiveAgain(int stepMs) {

@@ -132,7 +132,7 @@ public final class ClockKeeper {
 
   private boolean doubtsLoneClock(long timeNs, long nowNs) {
     ClockVote own = election.ownVoteBesideARunningOne();
-    return own != null && lone.holdsBack(self, own, timeNs, nowNs);
+    return own != null && lone.holdsBack(self, 0, own, timeNs, nowNs);
   }
 
   private static String machineOf(int node, ClusterMap map) {
@@ -236,7 +236,7 @@ public final class ClockKeeper {
       lone.hearRunning(node, machineOf(node, map), nowNs);
       clock.confirm(probe.earliestNs());
     }
-    if (vote == null ? trial.isOpen(nowNs) : lone.holdsBack(node, vote, clock.nowNs(), nowNs)) {
+    if (vote == null ? trial.isOpen(nowNs) : lone.holdsBack(node, probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
     }
     hearPushed(node, probe, nowNs);

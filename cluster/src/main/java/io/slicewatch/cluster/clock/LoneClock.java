@@ -17,9 +17,11 @@ final class LoneClock {
   /** Emitters that find no lane go round the nodes a few times in this long. */
   private static final long WAIT_NS = Duration.ofSeconds(2).toNanos();
 
+  private record Doubt(long bootId, long sinceNs) {}
+
   private final SlewedClock clock;
   private final Map<String, Long> runningAtNsByMachine = new HashMap<>();
-  private final Map<Integer, Long> doubtedAtNsByNode = new HashMap<>();
+  private final Map<Integer, Doubt> doubtsByNode = new HashMap<>();
 
   LoneClock(SlewedClock clock) {
     this.clock = clock;
@@ -28,16 +30,16 @@ final class LoneClock {
   /** Notes a node that has the time. */
   void hearRunning(int node, String machine, long nowNs) {
     runningAtNsByMachine.put(machine, nowNs);
-    doubtedAtNsByNode.remove(node);
+    doubtsByNode.remove(node);
   }
 
   /** Returns whether a node that has cast this vote must wait for the time. */
-  boolean holdsBack(int node, ClockVote vote, long timeNs, long nowNs) {
+  boolean holdsBack(int node, long bootId, ClockVote vote, long timeNs, long nowNs) {
     if (vote.basis() != ClockVote.Basis.REBOOTED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
-      doubtedAtNsByNode.remove(node);
+      doubtsByNode.remove(node);
       return false;
     }
-    long sinceNs = doubtedAtNsByNode.computeIfAbsent(node, _ -> nowNs);
+    long sinceNs = doubtsByNode.merge(node, new Doubt(bootId, nowNs), (old, now) -> old.bootId == bootId ? old : now).sinceNs;
     boolean isBorneOut =
         runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1;
     // One guess does for all the nodes that come back together.

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.clock;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.Collections;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.program.Program;
@@ -74,7 +78,10 @@ public final class SlewedClock implements ClusterClock {
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
   private volatile long leanErrorNs;
-  private volatile long longestDurationNs = Durations.ENDLESS;
+
+  /** The longest duration that rules measure, by the time at which they are removed. */
+  private volatile NavigableMap<Long, Long> longestByUntilNs = new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
+
   private long guessedAtNs;
   private long rememberedNs;
   private long rememberedGuessNs;
@@ -175,18 +182,17 @@ public final class SlewedClock implements ClusterClock {
 
   @Override
   public long longestDurationNs() {
-    return longestDurationNs;
+    return Collections.max(longestByUntilNs.tailMap(nowNs(), true).values());
   }
 
   /** Takes the cluster's newest rules. */
   public void follow(Program program) {
+    NavigableMap<Long, Long> longest = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
     long nowNs = nowNs();
-    longestDurationNs =
-        program.rules().stream()
-            .filter(rule -> rule.untilNs() > nowNs)
-            .mapToLong(rule -> Durations.longestNs(rule.rule()))
-            .max()
-            .orElse(0);
+    program.rules().stream()
+        .filter(rule -> rule.untilNs() > nowNs)
+        .forEach(rule -> longest.merge(rule.untilNs(), Durations.longestNs(rule.rule()), Math::max));
+    longestByUntilNs = longest;
   }
 
   void setLeanError(long errorNs) {
