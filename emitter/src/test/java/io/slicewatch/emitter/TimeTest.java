@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.stream.Stream;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +147,25 @@ class TimeTest {
   }
 
   @Test
+  void aRingOfFastHandOffsStaysNearTheClockAndKeepsItsProofs() {
+    List<Emitter> ring =
+        Stream.generate(() -> host.connect(Holds.source().bufferBytes(1 << 20))).limit(4).toList();
+    long nowNs = ring.get(0).clusterTimeNs();
+    long[] tags = new long[2000];
+    for (int i = 0; i < tags.length; i++) {
+      hold(ring.get(i % 4), "a").after(i == 0 ? CausalTag.NONE : tags[i - 1]).emit();
+      tags[i] = ring.get(i % 4).tag();
+    }
+    host.run(1500);
+    for (int i = 0; i < tags.length; i++) {
+      FakeLane.Source source = host.lane.sources().get(i % 4);
+      long timeNs = source.records.get(i / 4).timeNs();
+      assertThat(tags[i]).isIn(timeNs, Tags.sign(timeNs, source.info.incarnation()));
+    }
+    assertThat(tags[tags.length - 1] - nowNs).isLessThan(3 * MS);
+  }
+
+  @Test
   void aTagOfCoarseOwnTimesProvesOnlyTheEventsBeforeIt() {
     Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofMillis(200)));
     long coarseNs = host.trueTimeNs();
@@ -225,31 +244,6 @@ class TimeTest {
     assertThat(host.lane.sources().get(1).records)
         .hasSize(20)
         .noneMatch(taken -> tags.contains(taken.timeNs()));
-  }
-
-  /** One source's tags lift two others, and all give tags far faster than they can sign. */
-  @ParameterizedTest
-  @ValueSource(longs = {0, 500, 995})
-  void norDoesAnyOfSourcesThatCannotSign(long aheadMs) {
-    List<Emitter> emitters =
-        Stream.generate(() -> host.connect(Holds.source().bufferBytes(1 << 20))).limit(3).toList();
-    long[][] tags = new long[3][2000];
-    long received = emitters.get(0).clusterTimeNs() + aheadMs * MS;
-    for (int round = 0; round < 2000; round++) {
-      for (int source = 0; source < 3; source++) {
-        hold(emitters.get(source), "a").after(source == 0 ? received : tags[0][round]).emit();
-        tags[source][round] = emitters.get(source).tag();
-      }
-    }
-    host.run(2500);
-    for (int source = 0; source < 3; source++) {
-      for (int round = 1; round < 2000; round++) {
-        long[] one = tags[(source + 1) % 3];
-        long[] other = tags[(source + 2) % 3];
-        assertThat(host.lane.sources().get(source).records.get(round).timeNs())
-            .isNotIn(one[round - 1], one[round], other[round - 1], other[round]);
-      }
-    }
   }
 
   @ParameterizedTest

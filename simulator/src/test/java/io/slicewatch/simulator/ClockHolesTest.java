@@ -115,7 +115,7 @@ class ClockHolesTest {
     setWallClocks(110);
     run(300_000);
     assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(MS));
-    applyRule("");
+    applyRule("rule brief per id { expect ping followed by settle within 1s }");
     run(300_000);
     assertThat(connect("lock").clusterTimeNs() - world.trueTimeNs()).isBetween(10 * MS, 30 * MS);
   }

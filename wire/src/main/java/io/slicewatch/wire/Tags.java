@@ -20,11 +20,6 @@ public final class Tags {
   /** A source has one signed time in each stretch of this length. */
   public static final long SIGNING_STEP_NS = 1 << 16;
 
-  /**
-   * An event that a tag lifts is at most this much later, unless its source spreads lifts widely.
-   */
-  public static final long NARROW_LIFT_NS = 257;
-
   private static final long SIGNATURE = SIGNING_STEP_NS - 1;
   private static final int TIME_DIGITS = 16;
   private static final int HEX_DIGITS = 20;

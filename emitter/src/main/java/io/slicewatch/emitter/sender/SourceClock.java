@@ -35,16 +35,6 @@ public final class SourceClock {
   /** How many pauses may be saved up for a burst of tags. */
   private static final int SIGNING_BURST = 4;
 
-  /** The first tag after another source's has lifted this one has pauses of its own. */
-  private static final long LIFTED_SIGNING_PAUSE_NS = 1_000_000;
-
-  private static final int LIFTED_SIGNING_BURST = 32;
-
-  // The last two bits of the times just after a tag. Those of two kinds are never equal.
-  private static final int OWN = 0;
-  private static final int LIFTED = 1;
-  private static final int NOBODYS = 2;
-
   /**
    * A tag that is further ahead than any healthy clock lifts its event by exactly 1 ns. Other
    * sources may get that time too, so this is done only while a tag after it can be signed.
@@ -74,12 +64,8 @@ public final class SourceClock {
   private volatile boolean gaveGuessedTag;
   private volatile long nextSigningNs;
 
-  private volatile long nextLiftedSigningNs;
-
-  // Other sources may have the times that follow a received tag too, until a signature has moved
-  // this one elsewhere.
-  private final AtomicLong liftedNs = new AtomicLong();
-  private final AtomicLong signedNs = new AtomicLong();
+  /** The latest stamp that is 1 ns after a received tag, and so may be other sources' too. */
+  private volatile long sharedNs;
 
   /** Whether it has dropped an event as too far ahead since it last reported a jump. */
   private volatile boolean droppedFuture;
@@ -118,32 +104,16 @@ public final class SourceClock {
     if (afterNs < nowNs) {
       return Math.max(nowNs, aheadNs.get());
     }
-    return raise(
-        aheadNs,
-        afterNs == tag ? liftedBy(tag, nowNs) : timeAfter(afterNs, isLifted() ? LIFTED : OWN));
+    return raise(aheadNs, afterNs == tag ? liftedBy(tag, nowNs) : ownTimeAfter(afterNs));
   }
 
   /** Returns the time of an event whose tag is not behind the time at which it happened. */
   long liftedBy(long tag, long happenedNs) {
-    boolean isExactly =
-        tag - happenedNs > FAR_AHEAD_NS && maySignAhead(tag - happenedNs, happenedNs);
-    long timeNs = isExactly ? tag + 1 : timeAfter(tag, LIFTED);
-    raise(liftedNs, timeNs);
-    return timeNs;
-  }
-
-  private boolean isLifted() {
-    return liftedNs.get() > signedNs.get();
-  }
-
-  private long timeAfter(long tag, int kind) {
-    long timeNs = ownTimeAfter(tag);
-    return ofKind(timeNs - tag > Tags.NARROW_LIFT_NS / 2 ? timeNs - 3 : timeNs, kind);
-  }
-
-  /** Returns the first time of a kind from a time on. */
-  private static long ofKind(long timeNs, int kind) {
-    return timeNs + ((kind - timeNs) & 3);
+    if (tag - happenedNs <= FAR_AHEAD_NS || !maySignAhead(tag - happenedNs, happenedNs)) {
+      return ownTimeAfter(tag);
+    }
+    sharedNs = Math.max(sharedNs, tag + 1);
+    return tag + 1;
   }
 
   /**
@@ -192,8 +162,7 @@ public final class SourceClock {
 
   /**
    * Returns a tag that orders its bearer after every event so far. To prove that order, it is
-   * signed or else it is exactly the time of the last event. If that may be another source's too,
-   * the tag is no event's time, and proves nothing.
+   * signed or else it is exactly the time of the last event.
    */
   public long tag() {
     if (provisional) {
@@ -208,37 +177,14 @@ public final class SourceClock {
     long latestNs = Math.max(nowNs, aheadNs.get());
     long liftNs = latestNs - nowNs;
     boolean isNear = liftNs - MOST_SIGNING_LIFT_NS <= Math.min(time.errorNs(), SIGNING_PAUSE_NS);
-    boolean isLifted = isLifted();
-    long tag;
-    if (isNear || takesTurnToSign(liftNs, nowNs) || (isLifted && takesLiftedTurn(liftNs, nowNs))) {
-      tag = Tags.sign(latestNs, incarnation);
-      raise(signedNs, tag);
-    } else {
-      tag = isLifted ? ofKind(latestNs, NOBODYS) : latestNs;
-    }
-    raise(taggedNs, tag);
-    return tag;
-  }
-
-  private boolean takesTurnToSign(long liftNs, long nowNs) {
-    boolean may = maySignAhead(liftNs, nowNs);
-    if (may) {
+    boolean signs = isNear || latestNs == sharedNs || maySignAhead(liftNs, nowNs);
+    if (signs && !isNear) {
       nextSigningNs =
           Math.max(nextSigningNs, nowNs - SIGNING_BURST * SIGNING_PAUSE_NS) + SIGNING_PAUSE_NS;
     }
-    return may;
-  }
-
-  /** Only sources that answer each other within a signature's step get far ahead by this. */
-  private boolean takesLiftedTurn(long liftNs, long nowNs) {
-    if (liftNs <= FAR_AHEAD_NS) {
-      return true;
-    } else if (nowNs < nextLiftedSigningNs || liftNs > Protocol.MAX_AHEAD_NS - SIGNING_PAUSE_NS) {
-      return false;
-    }
-    long savedNs = LIFTED_SIGNING_BURST * LIFTED_SIGNING_PAUSE_NS;
-    nextLiftedSigningNs = Math.max(nextLiftedSigningNs, nowNs - savedNs) + LIFTED_SIGNING_PAUSE_NS;
-    return true;
+    long tag = signs ? Tags.sign(latestNs, incarnation) : latestNs;
+    raise(taggedNs, tag);
+    return tag;
   }
 
   /**

@@ -114,11 +114,11 @@ record SliceEvent(
   }
 
   /**
-   * Whether an inexact event has one of the few times that its tag gives the events that it lifts.
-   * A tag with that time may come from another of them.
+   * Whether an inexact event has the time that its tag gives every event that it lifts. A tag with
+   * that time may come from any of them.
    */
   static boolean hasSharedTime(long timeNs, long tagNs, long earliestNs) {
-    return timeNs > tagNs && timeNs - tagNs <= Tags.NARROW_LIFT_NS && earliestNs < timeNs;
+    return timeNs == tagNs + 1 && earliestNs < timeNs;
   }
 
   /** This event, for a child that has had it already but whose parents have not. */

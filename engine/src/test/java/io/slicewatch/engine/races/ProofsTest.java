@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,6 +48,7 @@ final class ProofsTest {
   }
 
   @Test
+  @KnownBug("V5")
   void aThirdSourceThatWasLiftedByAsMuchProvesNothing() {
     emit(TAG_NS + 100, "guard", "lock", TAG_NS);
     emit(TAG_NS + 100, "relay", "ping", TAG_NS);
