@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.stream.Stream;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -236,7 +236,9 @@ public final class ClockKeeper {
       lone.hearRunning(node, machineOf(node, map), nowNs);
       clock.confirm(probe.earliestNs());
     }
-    if (vote == null ? trial.isOpen(nowNs) : lone.holdsBack(node, probe.bootId(), vote, clock.nowNs(), nowNs)) {
+    if (vote == null
+        ? trial.isOpen(nowNs)
+        : lone.holdsBack(node, probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
     }
     hearPushed(node, probe, nowNs);

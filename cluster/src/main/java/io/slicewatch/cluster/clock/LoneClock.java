@@ -39,7 +39,10 @@ final class LoneClock {
       doubtsByNode.remove(node);
       return false;
     }
-    long sinceNs = doubtsByNode.merge(node, new Doubt(bootId, nowNs), (old, now) -> old.bootId == bootId ? old : now).sinceNs;
+    long sinceNs =
+        doubtsByNode.merge(
+                node, new Doubt(bootId, nowNs), (old, now) -> old.bootId == bootId ? old : now)
+            .sinceNs;
     boolean isBorneOut =
         runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1;
     // One guess does for all the nodes that come back together.

@@ -1,15 +1,15 @@
 package io.slicewatch.cluster.clock;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.Collections;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,8 @@ public final class SlewedClock implements ClusterClock {
   private volatile long leanErrorNs;
 
   /** The longest duration that rules measure, by the time at which they are removed. */
-  private volatile NavigableMap<Long, Long> longestByUntilNs = new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
+  private volatile NavigableMap<Long, Long> longestByUntilNs =
+      new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
 
   private long guessedAtNs;
   private long rememberedNs;
@@ -191,7 +192,8 @@ public final class SlewedClock implements ClusterClock {
     long nowNs = nowNs();
     program.rules().stream()
         .filter(rule -> rule.untilNs() > nowNs)
-        .forEach(rule -> longest.merge(rule.untilNs(), Durations.longestNs(rule.rule()), Math::max));
+        .forEach(
+            rule -> longest.merge(rule.untilNs(), Durations.longestNs(rule.rule()), Math::max));
     longestByUntilNs = longest;
   }
 

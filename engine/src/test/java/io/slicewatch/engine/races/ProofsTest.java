@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.List;
