@@ -1,6 +1,5 @@
 package io.slicewatch.rules;
 
-import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
@@ -34,7 +33,7 @@ public final class Handover {
   private final Rule next;
   private final boolean hasPast;
 
-  /** Whether the new text has missed events, and they have left its window since. */
+  /** Whether the new text has missed events, and none can matter any more. */
   private final boolean hasCaughtUp;
 
   /** A child that was forgotten in one of these would be copied from its parent again. */
@@ -54,11 +53,9 @@ public final class Handover {
       NavigableMap<Long, Handover> all, long fromNs, Rule old, Rule next, boolean hasPast) {
     all.tailMap(fromNs, true).clear();
     all.put(fromNs, new Handover(old, next, hasPast, false));
-    if (hasPast
-        && next.isCountingForm()
-        && next.states().getLast().deadline() instanceof Deadline.After window
-        && fromNs + window.durationNs() > fromNs) {
-      all.put(fromNs + window.durationNs(), new Handover(old, next, false, true));
+    long memoryNs = hasPast ? Lingering.memoryNs(next) : Long.MAX_VALUE;
+    if (memoryNs != Long.MAX_VALUE && fromNs + memoryNs > fromNs) {
+      all.put(fromNs + memoryNs, new Handover(old, next, false, true));
     }
   }
 
@@ -223,7 +220,7 @@ public final class Handover {
 
   /** Whether to forget the instance at the start of a round could hide what breaks both texts. */
   private boolean lingersAt(int state, Transition line, @Nullable Trigger trigger) {
-    if (!hasPast && (trigger == null || losesOnlyVariables(line, trigger))) {
+    if (!hasPast && (hasCaughtUp || trigger == null || losesOnlyVariables(line, trigger))) {
       return false;
     } else if (line.failure() != null) {
       return isLeftToNewText(state, line);
@@ -388,7 +385,7 @@ public final class Handover {
     return reached;
   }
 
-  private static boolean keepsCopy(Transition line) {
+  static boolean keepsCopy(Transition line) {
     return line.target() >= 0
         || (line.target() == Transition.STAY && !line.assignments().isEmpty());
   }

@@ -111,6 +111,55 @@ public final class Lingering {
     return Math.max(1, states.mapToLong(memory::fromNs).max().orElse(0));
   }
 
+  /**
+   * How long a text takes to catch up with every key, however busy, or {@link Long#MAX_VALUE}. That
+   * is so of a sliding window, and where a key's last event alone decides its instance.
+   */
+  static long memoryNs(Rule text) {
+    if (text.isCountingForm()
+        && text.states().getLast().deadline() instanceof Deadline.After window) {
+      return window.durationNs();
+    } else if (text.levels().length > 1
+        || !text.triggers().stream().allMatch(trigger -> actsAlikeInEachState(text, trigger))) {
+      return Long.MAX_VALUE;
+    }
+    Memory memory = new Memory(text, text.triggers(), new HashMap<>());
+    long longestNs = IntStream.range(0, text.states().size()).mapToLong(memory::fromNs).max().orElse(0);
+    // An event at a deadline still meets the instance.
+    return longestNs == Long.MAX_VALUE ? longestNs : longestNs + 1;
+  }
+
+  private static boolean actsAlikeInEachState(Rule text, Trigger trigger) {
+    List<Transition> last = effects(text, text.states().getLast(), trigger);
+    List<Transition> ofAbsent = new ArrayList<>(last);
+    while (!ofAbsent.isEmpty() && !Handover.keepsCopy(ofAbsent.getLast())) {
+      ofAbsent.removeLast();
+    }
+    return last.stream().allMatch(line -> owesNothingToItsInstance(text, line))
+        && effects(text, text.states().getFirst(), trigger).equals(ofAbsent)
+        && text.states().stream().skip(1).allMatch(state -> effects(text, state, trigger).equals(last));
+  }
+
+  private static boolean owesNothingToItsInstance(Rule text, Transition line) {
+    return Handover.fieldConditions(line.guard()).equals(Handover.conditions(line.guard()))
+        && (!Handover.keepsCopy(line) || (line.target() >= 0 && Handover.setsAllAfresh(text, line)));
+  }
+
+  /** A trigger's lines without their failures and places, up to the last that changes anything. */
+  private static List<Transition> effects(Rule text, State state, Trigger trigger) {
+    List<Transition> effects = new ArrayList<>();
+    int changing = 0;
+    for (Transition line : state.on()) {
+      if (line.triggers().contains(trigger)) {
+        effects.add(
+            new Transition(List.of(), line.guard(), line.assignments(), null, line.target(), text.place()));
+        boolean changes = line.target() != Transition.STAY || !line.assignments().isEmpty();
+        changing = changes ? effects.size() : changing;
+      }
+    }
+    return effects.subList(0, changing);
+  }
+
   /** The triggers at which a key's rest starts again. */
   private static List<Trigger> heard(Rule old) {
     return old.triggers().stream()

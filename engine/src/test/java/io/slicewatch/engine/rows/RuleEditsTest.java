@@ -275,6 +275,27 @@ class RuleEditsTest {
     assertThat(rig.engine.holdsNothing(0)).isEqualTo(after.contains("in any"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a at most once in any %s",
+        "a if n > 0 at most once in any %s",
+        "never both a and b within %s"
+      })
+  void aKeyThatKeepsOnlyAShortenedWindowLeavesTheOldOne(String form) {
+    Rig rig = start("expect " + form.formatted("8s"));
+    for (int second = 1; second < 40; second += 3) {
+      if (second == 4) {
+        edit(rig, 2, "expect " + form.formatted("1s"), Set.of("a", "b"));
+      }
+      emit(rig, second, second % 2 == 0 ? "b" : "a", 1);
+    }
+    rig.advance(40 * SECOND);
+
+    assertThat(rig.verdicts).noneMatch(Verdict::suspect);
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
   @Test
   void aKeyThatKeepsTheOldLimitLeavesItAfterOneWindow() {
     Rig rig = start("expect a at most 5 times in any 5s");
