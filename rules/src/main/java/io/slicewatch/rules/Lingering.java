@@ -124,7 +124,8 @@ public final class Lingering {
       return Long.MAX_VALUE;
     }
     Memory memory = new Memory(text, text.triggers(), new HashMap<>());
-    long longestNs = IntStream.range(0, text.states().size()).mapToLong(memory::fromNs).max().orElse(0);
+    long longestNs =
+        IntStream.range(0, text.states().size()).mapToLong(memory::fromNs).max().orElse(0);
     // An event at a deadline still meets the instance.
     return longestNs == Long.MAX_VALUE ? longestNs : longestNs + 1;
   }
@@ -137,12 +138,15 @@ public final class Lingering {
     }
     return last.stream().allMatch(line -> owesNothingToItsInstance(text, line))
         && effects(text, text.states().getFirst(), trigger).equals(ofAbsent)
-        && text.states().stream().skip(1).allMatch(state -> effects(text, state, trigger).equals(last));
+        && text.states().stream()
+            .skip(1)
+            .allMatch(state -> effects(text, state, trigger).equals(last));
   }
 
   private static boolean owesNothingToItsInstance(Rule text, Transition line) {
     return Handover.fieldConditions(line.guard()).equals(Handover.conditions(line.guard()))
-        && (!Handover.keepsCopy(line) || (line.target() >= 0 && Handover.setsAllAfresh(text, line)));
+        && (!Handover.keepsCopy(line)
+            || (line.target() >= 0 && Handover.setsAllAfresh(text, line)));
   }
 
   /** A trigger's lines without their failures and places, up to the last that changes anything. */
@@ -152,7 +156,8 @@ public final class Lingering {
     for (Transition line : state.on()) {
       if (line.triggers().contains(trigger)) {
         effects.add(
-            new Transition(List.of(), line.guard(), line.assignments(), null, line.target(), text.place()));
+            new Transition(
+                List.of(), line.guard(), line.assignments(), null, line.target(), text.place()));
         boolean changes = line.target() != Transition.STAY || !line.assignments().isEmpty();
         changing = changes ? effects.size() : changing;
       }
