@@ -1,17 +1,34 @@
 # H10: at three times capacity nothing is checked for long stretches, and recovery takes over a minute
 
-State: open
+State: partly fixed
 
 **Found by** a model that stress-tested real processes: 40% to 62% of capacity was checked, none in the worst 10 s, and the lag was still 40 s at 75 s after the end.
 No violation was false.
 
-**Cause.** By reading: `Admission` lets the log run 5 s of event time ahead of the shards, which at three times the rate is 15 s of work.
+**Causes.** Three nodes with a core each, which keep up with about 400,000 events a second, were given 150,000, then seven times that for 50 s. Status was read every 4 s, and the nodes were profiled. No thread waited for another, and no turn looped.
 
-**Why it is open.** No fix was tried. The window should shrink to what the shards take in within a few seconds, but a window that is too small starves them. Tuning that needs
-eight quiet cores, and the machine was shared at a load of 60. It still shows after the changes for [L8](L8-heap-under-overload.md). In one run, three nodes and the load shared four cores, and 100,000 events a second rose to 900,000 for 30 s.
-Their capacity was not measured, and that is probably over three times it. Nothing was checked for 20 s, and 40 s after the end the lag was 59 s. No alert was false or missing.
+- `Admission` let the log run 5 s of event time ahead of the shards, which was over 5 million events. The emitters' buffers came on top of that.
+- Once one emitter has overflowed, the rest of that backlog is judged under a mass loss, at about 150,000 events a second. The profile is flat, with 40% of it in steps that are watched for doubt.
+- Millions of holds have then lost their captures, and their deadlines are judged in doubt too. The emitters rest meanwhile, so time passes in which no event is checked.
 
-**Test.** `AdmittedWorkTest`, marked as expected to fail. It passes at half of capacity. At three times, the simulated cluster
+**Fix,** of the first. The window is now as many bytes as the shards have lately been seen to take in 5 s, and at least 2 s of event time (`Backlog`). A steady load keeps its 5 s even while the shards stand still, and so does a backlog of under 8 MiB.
+
+| Window | Offered/s | Checked/s | In the worst 10 s | Lag 40 s after the end |
+|---|---|---|---|---|
+| 5 s, as before | 1,050,000 | 94,000 | 14,000 | 79 s |
+| 2 s always, to try the idea | 852,000 | 143,000 | 81,000 | 42 s |
+| By work | 863,000 | 186,000 | 150,000 | 43 s |
+
+Each is one run on a busy machine, and the generator fell short in the last two, so a part of the gain may be that. No alert was false or missing.
+
+**Dropped.** Shrinking the window whenever the shards are slow would turn every brief stall into refused posts, and so into gaps.
+
+**Cost.** A surge meets backpressure after about 3 s instead of 5, so a short one needs more of the emitters' buffers.
+
+**Left.** In the last run no event was checked for 30 s after the overload, while the lost holds' deadlines were judged and the emitters rested. The lag was gone 20 s after the load had stopped. Ending that means making doubt cheaper, or not judging some of what was accepted.
+And the test below still fails. It needs lanes to push back within seconds when the verdict log is what lags, but one rule's storm is let fall 30 s behind, so that it delays no other rule.
+
+**Test.** `AdmissionTest.aSurgeIsLetInForNoMoreThanTheShardsTakeInSomeSeconds`, and its neighbour for a stall. Then `AdmittedWorkTest`, marked as expected to fail. It passes at half of capacity. At three times, the simulated cluster
 also checks only a tenth to a quarter of its capacity, which has another cause. Every event of that test is a violation, and the verdict log is what falls behind.
 The simulated nodes are about a thousand times slower than real ones, so a relay's window of 6 MiB is minutes of work for that log. It then fails over, and each failover sends the window again. With the source left running, that went on for
 five minutes, until the costs were lifted and all 50,000 violations came. With one violation in a hundred the run ended by itself, but up to 110 s late. So a fix of `Admission` alone will not make this test pass.

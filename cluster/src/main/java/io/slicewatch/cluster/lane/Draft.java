@@ -35,6 +35,12 @@ final class Draft implements RecordSink {
     return state;
   }
 
+  /** The time of the log's last loss, or 0. */
+  long lostNs() {
+    Loss loss = log.lastLoss();
+    return loss == null ? 0 : loss.atNs();
+  }
+
   int size() {
     return writer.size();
   }
@@ -112,8 +118,7 @@ final class Draft implements RecordSink {
    */
   @Override
   public void gap(GapNotice notice) {
-    Loss loss = log.lastLoss();
-    long afterNs = loss == null ? Long.MIN_VALUE : loss.atNs() + 1;
+    long afterNs = lostNs() == 0 ? Long.MIN_VALUE : lostNs() + 1;
     if (notice instanceof GapNotice.Ended ended && ended.atNs() <= afterNs) {
       write(new GapNotice.Ended(afterNs + 1, ended.gapId(), ended.untilNs(), ended.known()));
       return;

@@ -162,7 +162,9 @@ final class Intake {
               || (timeNs <= frontier.commonNs()
                   && timeNs <= frontier.ofType(declared.names.get(schema)));
       boolean isEvent = cursor.kind() == EventCursor.Kind.EVENT;
-      if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
+      if (late && timeNs <= source.judgedUntilNs && source.ref() == LaneSource.PASSING) {
+        skip(source, frame, sequence, false, refusals);
+      } else if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
         skip(source, frame, sequence, isEvent, refusals);
       } else if (!isEvent && source.info.ownTimes() && cursor.reason() == DropReason.FUTURE) {
         logRun(source, frame);
@@ -225,7 +227,7 @@ final class Intake {
         late ? Gap.Reason.LATE : Gap.Reason.OVERFLOW);
   }
 
-  /** Passes over a record that a mass loss stands for. */
+  /** Passes over a record that a mass loss stands for, or that shards have had. */
   private void skip(
       Source source, DataFrame frame, long sequence, boolean isEvent, Refusals refusals) {
     if (skipped++ == 0) {

@@ -90,6 +90,7 @@ final class PostWriter implements Intake.Refusals {
     Source source = draft.state().source(LaneSource.PASSING);
     types = source.declarations;
     source.gapId = owner.gapId;
+    source.judgedUntilNs = promisedNs <= owner.judgedUntilNs ? owner.judgedUntilNs : 0;
     source.overtakesNothing = stamps != null && !stamps.mayBeLate();
     // A batch has one bound for both sides, though a suspension widens only the later one.
     source.happenedAfterNs = post.relay() == null ? 0 : Math.min(owner.promiseNs, promisedNs);

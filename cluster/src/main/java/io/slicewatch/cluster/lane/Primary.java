@@ -157,6 +157,9 @@ final class Primary implements ClientListener {
     long commonNs = Math.max(old.commonNs(), atNs);
     marks.newestTypes(map).forEach(type -> draft.note(new Note.TypeUsed(type, old.leastNs() + 1)));
     gaps.openAgain(commonNs + 1);
+    draft.state().sources().stream()
+        .filter(source -> source.phase == Note.Phase.WATCHED)
+        .forEach(source -> source.judgedUntilNs = commonNs);
     LaneFrontier next = new LaneFrontier(commonNs, Map.of(), old.change(), old.markNs());
     draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
   }

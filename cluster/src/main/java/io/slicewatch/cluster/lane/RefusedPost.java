@@ -70,12 +70,15 @@ final class RefusedPost {
    * Reads a post.
    *
    * @param promisedNs a time that its source's missing events are later than, unless they are late
+   * @param lostNs the time of the lane's last loss. What is missing from before is in its gap, or
+   *     was judged
    */
   RefusedPost(
       Post post,
       @Nullable Source skipping,
       List<String> skippedTypes,
       long promisedNs,
+      long lostNs,
       long nowNs) {
     this.skippedTypes = skippedTypes;
     this.first = post.parts().getFirst().withoutLines();
@@ -105,7 +108,7 @@ final class RefusedPost {
     long mostNs = events.values().stream().mapToLong(Span::untilNs).max().orElse(latestNs);
     if (skipping != null) {
       long skippedNs = skipping.lastNs > 0 ? skipping.lastNs + 1 : promisedNs + 1;
-      skippedNs = Math.max(skippedNs - errorNs, skipping.postedPromiseNs + 1);
+      skippedNs = Math.max(skippedNs - errorNs, Math.max(skipping.postedPromiseNs, lostNs) + 1);
       leastNs = Math.max(1, Math.min(leastNs, skippedNs));
       mostNs = Math.max(mostNs, nowNs + errorNs);
     }

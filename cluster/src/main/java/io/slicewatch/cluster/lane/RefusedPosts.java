@@ -71,7 +71,8 @@ final class RefusedPosts {
       skipped.addAll(draft.state().postedNs().keySet());
     }
     RefusedPost refused =
-        new RefusedPost(post, skipping, List.copyOf(skipped), promisedNs(post), nowNs);
+        new RefusedPost(
+            post, skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
     if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }

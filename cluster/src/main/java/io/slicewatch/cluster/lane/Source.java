@@ -69,6 +69,12 @@ final class Source {
   /** It was retired, and has said hello in this term, but has sent no frame since. */
   boolean isBackWithoutNews;
 
+  /**
+   * If the lane has lost its end while it awaited this source: how far shards had judged. They
+   * could only with all of its events, so what it sends from before then is a repeat.
+   */
+  long judgedUntilNs;
+
   /** For a part of a post: its events are later than this, however wide their bounds. */
   long happenedAfterNs;
 

@@ -2,10 +2,12 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A lane on a log in memory, with scripted sources and a readable transcript of the log. */
 final class LaneRig implements Log {
@@ -68,6 +71,7 @@ final class LaneRig implements Log {
           .with(LogChain.create(0, 0, List.of(0)))
           .with(new Change(0, Map.of(), false, 1, Set.of(), true));
   private int committed;
+  private @Nullable Loss loss;
   private Lane lane = newLane();
 
   LaneRig() {
@@ -146,6 +150,21 @@ final class LaneRig implements Log {
     lane = newLane();
     lane.restore(head);
     lane.lead(this);
+  }
+
+  /** Does the same after a vouch for a restored disk, with shards that had judged all there was. */
+  void restoreTo(byte[] head) {
+    long judgedNs = frontier.commonNs();
+    loss = new Loss(0, committed, nowNs());
+    fallBackTo(head);
+    tell(
+        new FeedMessage.Subscribe(
+            List.of(new FeedMessage.Subscription(0, 0, 0, -1, 0, 0, 0, 0, 0, judgedNs))));
+  }
+
+  @Override
+  public @Nullable Loss lastLoss() {
+    return loss;
   }
 
   int largestEntryBytes() {

@@ -75,6 +75,45 @@ class OwnTimesTest {
   }
 
   @Test
+  void recordsThatALogSendsAgainAfterARestoreAreRepeatsAndNotLate() {
+    send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
+    byte[] head = rig.head();
+    Posted record = new Posted(RULES);
+    record.line("", "tick", "judged", rig.nowNs(), Post.ABSENT, false);
+    send(relayed(record, 0, rig.nowNs(), false));
+    for (int i = 0; i < 10; i++) {
+      send(relayed(new Posted(RULES), 1, rig.nowNs(), false));
+    }
+    rig.restoreTo(head);
+    rig.run(200);
+
+    send(relayed(record, 0, rig.nowNs(), false));
+    assertThat(rig.transcript).containsExactly("judged");
+
+    send(relayed(record, 1, rig.nowNs(), false));
+    assertThat(rig.transcript).containsExactly("judged", "refused judged");
+  }
+
+  @Test
+  void numbersThatARestoreLostAreNoGapInWhatWasJudged() {
+    send(new Posted(RULES).event("shop", "tick", "kept").numbered(0));
+    byte[] head = rig.head();
+    send(new Posted(RULES).event("shop", "tick", "lost").numbered(1));
+    rig.run(3000);
+    long judgedNs = rig.frontier.commonNs();
+    rig.restoreTo(head);
+    rig.run(200);
+
+    send(new Posted(RULES).event("shop", "tick", "next").numbered(2));
+    rig.run(5000);
+
+    assertThat(rig.notices)
+        .filteredOn(GapNotice.Stretch.class::isInstance)
+        .isNotEmpty()
+        .allMatch(notice -> ((GapNotice.Stretch) notice).gap().fromNs() > judgedNs);
+  }
+
+  @Test
   void aSourceWhoseHostIsNotKnownIsNotRetiredByAListOfHosts() {
     promise(rig.nowNs(), false);
     rig.sender("java", "tick");
