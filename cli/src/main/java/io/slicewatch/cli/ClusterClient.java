@@ -36,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -221,17 +222,18 @@ final class ClusterClient {
 
   /**
    * Does the same with a request that is safe to repeat. If its node takes longer than a moment,
-   * the next is asked too, and whichever answers first is kept to.
+   * another is asked too, and then a third, and whichever answers first is kept to.
    */
   byte[] bytesSoon(String path, byte @Nullable [] body, int timeoutMs) {
     if (endpoints.size() == 1) {
       return bytes(path, body, timeoutMs);
     }
     List<Callable<Map.Entry<ClusterClient, byte[]>>> tries = new ArrayList<>();
-    for (int nodesOn = 0; nodesOn < 2; nodesOn++) {
+    // Neighbours in the list may be two names of one node, or share a machine.
+    for (int nodesOn : IntStream.of(0, endpoints.size() / 2, endpoints.size() - 1).distinct().toArray()) {
       ClusterClient caller = forAnotherCaller(nodesOn);
       caller.everAnswered = everAnswered;
-      Duration headStart = MOMENT.multipliedBy(nodesOn);
+      Duration headStart = MOMENT.multipliedBy(tries.size());
       tries.add(() -> {
         Thread.sleep(headStart);
         return Map.entry(caller, caller.bytes(path, body, timeoutMs));

@@ -77,6 +77,19 @@ class RelayCallsTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void norOneThatItKnowsByTwoNames() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      int port = paused.getLocalPort();
+      ClusterClient caller =
+          new ClusterClient(
+              List.of("localhost:" + port, "127.0.0.1:" + port, endpointOf(healthy)), null);
+
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000)).isNotEmpty();
+    }
+  }
+
   private HttpServer node(LongSupplier errorNs, int batchStatus) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
