@@ -230,7 +230,8 @@ final class ClusterClient {
     }
     List<Callable<Map.Entry<ClusterClient, byte[]>>> tries = new ArrayList<>();
     // Neighbours in the list may be two names of one node, or share a machine.
-    for (int nodesOn : IntStream.of(0, endpoints.size() / 2, endpoints.size() - 1).distinct().toArray()) {
+    for (int nodesOn :
+        IntStream.of(0, endpoints.size() / 2, endpoints.size() - 1).distinct().toArray()) {
       ClusterClient caller = forAnotherCaller(nodesOn);
       caller.everAnswered = everAnswered;
       Duration headStart = MOMENT.multipliedBy(tries.size());
