@@ -1,16 +1,24 @@
-# N158: simulator seeds that fail, and were not traced
+# N158: simulator seeds that fail in ways that had not been traced
 
-State: open
+State: partly fixed
 
 **Found by** the simulator, in two runs of about 3,800 and 6,000 new seeds. About one seed in 350 failed. Most are needless doubt, like [N130](N130-proofs-through-readers.md) and [N157](N157-clock-gaps-that-no-fault-explains.md), and one is [N156](N156-partly-late-reader-fails.md). These are the others.
 
-| Seed | What it shows |
-|---|---|
-| 83002657 | A false violation, which was [N230](N230-overflow-in-a-race.md) |
-| 83001170, 83003595, 82003377 | A step is the scout's violation, and a copy also publishes it as a suspect of a source that fell silent or died. It may be the rest of [V23](V23-violation-or-suspect-by-chance.md), whose claim keeps that suspect out of the log |
-| 83000648, 83005225, 83005295, 83006124 | A violation that was held back is not released |
-| 82001541 | A withdrawal that the oracle does not allow |
-| 83005592 | Another, which was part of [V17](V17-needless-withdrawals.md) |
-| 83005044 | Cluster time ends 206 ms behind, with no gap, which was [N157](N157-clock-gaps-that-no-fault-explains.md) |
+| Seed | What it showed | Cause |
+|---|---|---|
+| 83002657 | A false violation | [N230](N230-overflow-in-a-race.md) |
+| 83001170, 83003595, 82003377 | A scout's violation was also a suspect | The engine doubted more at a gap's start than the scout allowed for: [V23](V23-violation-or-suspect-by-chance.md) |
+| 83005225 | A held-back violation was not released | It was the suspect of a race, and passes since the search for races was mended |
+| 83006124, 82000002, 82000437, 83005946 | The same, or needless doubt | The gap for a guess of the time began at a frontier that outages had held back for 40 s. It now begins where the time was last sure |
+| 83005592, 83005044, 83002452 | A needless withdrawal, a wrong time, a needless gap | Clocks: [N157](N157-clock-gaps-that-no-fault-explains.md) and V17 |
+| 83000648 | A held-back violation was not released | The oracle was wrong. The rule was removed while the gap was open, and a removed rule forgets all that it holds |
+| 82001541 | A withdrawal that the oracle did not allow | The oracle was wrong. A newcomer's event was accepted, but its bound reached before the violation, so it rightly withdrew that |
+| 83005295 | A held-back violation was not released | See below |
 
-**Test.** Those seeds are in `seeds.csv`, as are the ones with needless doubt that were not shown to be another bug. None has a scripted test yet, so another change may hide it.
+**The oracle's two changes.** It no longer demands the violation of a suspect whose gap lasted until its rule was removed. Keeping those would keep memory that a removal is meant to free, and the late events that could
+avert them may no longer be declared. And it allows a withdrawal from the earliest time of an event that a fault allows to be late, and whose source the rule has reported late then. It already allowed doubt from that time.
+
+**Test.** Those seeds are in `seeds.csv`, and pass with no excuse.
+
+**Left.** In 83005295 a source was moving to another lane, which failed over before it had logged the hello. The source's host then lost power. That lane first heard of it from the adopted spool, and began its `died` gap at its own frontier,
+which outages had held 12 s further back than need be. That errs only towards doubt. Taking the old lane's gap for enough was not tried, as a wrong guess there is a false violation. The seed now has another history, and no test shows it.

@@ -1,6 +1,6 @@
 # V11: a false violation was never withdrawn
 
-State: fixed
+State: partly fixed
 
 **Found by** models, in reviews of the cluster and the engine, by trying the documented limits, and by testing rule changes and connectors.
 
@@ -27,10 +27,14 @@ A version that has stopped has forgotten its gaps. So the late events of a sourc
 The evidence does not show a drop whose effect had ended by the failure, nor a gap. If a late event mattered only in the history with that loss, the violation stood.
 
 **Fix.** The shard remembers what the violation cannot (`Sidetracks`): when the rule had any doubt, and the keys of its latest 1,000 drops. Late news says from when a drop of its slice, or a gap, may have led the
-true instance away from the row. For a violation after that, `Aversion` trusts no evidence but the failing step, in any state where that can fail. A late event counts as a drop, so two that avert only together are covered too.
+true instance away from the row. For a violation after that, `Aversion` trusts the events of the evidence, but not their states ([N280](N280-two-late-events-withdraw-a-true-violation.md)). It does so too if the rule has had a race on that shard since, as the late event may have met what another order left. A late event counts as a drop, so two that avert only together are covered too.
 
 **Not used.** Finding the drop's own verdict means reading the log from the start of the key's life, for each late event. Keeping 4,096 hashes of keys in the snapshot's head made that 98 KB. Keeping every key for a minute added a third to a drop's memory.
 
 **Tests.** `WithdrawalTest.aLateEventWithdrawsWhatItAvertsAfterADropWhoseEffectHadEnded`, `...AfterAGap` and `aDropOfAnotherKeyCountsOnlyOnceItsKeyIsForgotten`, which fail without the fix. They also show that another key's drop, and a later gap, withdraw nothing.
 
-**Cost.** Up to 100 KB for a rule that has had drops. A late event of a time when its rule had a gap, or over 1,000 drops, or drops that are an hour old by then, may withdraw a true violation. Snapshots and late news have more fields.
+**Cost.** Up to 100 KB for a rule that has had drops. A late event of a time when its rule had a gap, a race, or over 1,000 drops, or drops that are an hour old by then, may withdraw a true violation. Snapshots and late news have more fields.
+
+**Left.** A failure that races can be a violation because every other order fails too, but later. A late event between the two may avert the later one, and is after the violation's own bound, so nothing is withdrawn. It takes a race, a newcomer
+and bounds of hundreds of milliseconds: the search of [V4](V4-races-at-the-edges-of-gaps.md) found it twice in 480,000 cases. `CoincidencesTest.aLateEventMayAvertTheFailureThatAnotherOrderHasLater` is the known bug. Reaching back by the
+shard's worst bound after any race would mend it, but would withdraw true timeouts of keys that never raced. The fix is for the search for races to note how late each such violation's other failures are.

@@ -60,4 +60,21 @@ A start within an event's bound no longer makes its binding anything. If the eve
 
 **Cost.** A mark has a few more bytes, and lives a second longer. Those of earlier releases are taken to have 50 ms. During a mass loss, events with bounds take the slow path.
 
-**Left.** Overflows in another order, and stored times with bounds under 4 ms, which need no gap: see `docs/semantics.md`. A search of race orders showed the latter once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.
+## A search with late events
+
+A model then searched one key of random rules with three to five states. Each case had up to seven events with bounds from 0 to 800 ms, some dropped or late, and up to two gaps, some told late. Violations that stood were compared with 150 sampled
+true traces. The first 320,000 cases had 26 false ones, in runs between which some were fixed, and the next 160,000 had three. `CoincidencesTest` has a small form of each kind, and all of those fail without the fix.
+
+| What was missed | Now |
+|---|---|
+| An exact dropped event, or an exact event that ended its effect, was taken to race with nothing. The other step may have a bound | A case remembers its last step astray, exact or not, and asks whether a later event may have overtaken its deadline |
+| Two events that commute are taken in one order, though a gap may lie between them | A gap that starts within one's bound counts for the later ones too |
+| A stored case's deadline was not tried against a gap just before it, nor one that only a drop started against a gap just after | Both are |
+| A key that started twice got a case that ignored a gap within that event's bound | It allows for it |
+| Marks ended, and a stay counted as free of gaps, with no margin | Each has a second or two |
+| A parent's deadline was not raced where only a gap had ended the child | It is |
+| A returning source's late event kept only the worlds that its gap had given the row. Other orders had more | If the binding has any error bound, it may be anything, as after a newcomer's |
+
+**Left.** The cases of races alone in `docs/semantics.md`, such as stored times with bounds under 4 ms. A search of race orders showed that once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.
+
+The last three finds were fixed, and the rate suggests a few more kinds in a million such cases. One is known from reading: a dropped event that races only through an event of its own type, with which it commutes.

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * @param mayHaveFailedBefore whether the binding may have had another failure since the late events
  * @param isReplaced whether a newer text had replaced the rule's
  * @param isAstray whether a drop or a gap may have made the true instance other than the row. Then
- *     the only step is the last, and it may have met any state in which it can fail
+ *     its events still came, but in any states, and its earlier deadlines may not have
  */
 record Aversion(
     RuleVersion rule,
@@ -55,7 +55,10 @@ record Aversion(
         news.astrayNs() <= Value.later(violation.timeNs(), LateNews.OTHERS_ERROR_NS)
             || all.stream().anyMatch(e -> e.to().isEmpty());
     List<Evidence> known =
-        all.stream().skip(isAstray ? all.size() - 1 : 0).filter(e -> !e.from().isEmpty()).toList();
+        all.stream()
+            .filter(e -> !e.from().isEmpty())
+            .filter(e -> !isAstray || e.equals(all.getLast()) || isFirm(e, all, news.errorNs()))
+            .toList();
     long spanNs = known.isEmpty() ? 0 : known.getFirst().timeNs() - fromNs;
     return new Aversion(
         rule,
@@ -76,6 +79,15 @@ record Aversion(
         isAstray);
   }
 
+  /** Whether a step is an event, and surely came before the later ones. */
+  private static boolean isFirm(Evidence step, List<Evidence> all, long errorNs) {
+    return step instanceof Evidence.Event
+        && all.stream()
+            .skip(all.indexOf(step) + 1L)
+            .noneMatch(later ->
+                later.timeNs() - step.timeNs() < 2 * errorNs);
+  }
+
   boolean isPossible() {
     TwoRuns runs = new TwoRuns(rule);
     int[] late = runs.triggersOf(types::contains);
@@ -89,9 +101,9 @@ record Aversion(
       Taken step = steps.get(interval);
       int[] triggers =
           step.event.isEmpty() ? new int[] {Step.TIMER} : runs.triggersOf(step.event::equals);
-      pairs.removeIf(pair ->
-          isAstray ? !runs.canFail(pair.judged(), triggers) : !runs.isIn(pair.judged(), step.from));
+      pairs.removeIf(pair -> !isAstray && !runs.isIn(pair.judged(), step.from));
       if (interval == steps.size() - 1) {
+        pairs.removeIf(pair -> !runs.canFail(pair.judged(), triggers));
         return pairs.isEmpty() || pairs.stream().anyMatch(pair -> !runs.failAlike(pair, triggers));
       }
       pairs =
@@ -101,12 +113,12 @@ record Aversion(
     }
   }
 
-  private static List<Pair> after(Taken step, Pair pair, TwoRuns runs) {
+  private List<Pair> after(Taken step, Pair pair, TwoRuns runs) {
     List<Pair> next =
         step.event.isEmpty()
             ? runs.afterJudgedDeadline(pair, true)
             : runs.afterEvent(pair, runs.triggersOf(step.event::equals), true);
-    return next.stream().filter(each -> runs.isIn(each.judged(), step.to)).toList();
+    return next.stream().filter(each -> isAstray || runs.isIn(each.judged(), step.to)).toList();
   }
 
   /** Returns all that the pairs may have become by the end of an interval. */
@@ -126,7 +138,7 @@ record Aversion(
             next.addAll(runs.afterLateEvent(pair, late));
           }
           // The evidence is of one instance, so that did not end between two of its steps.
-          next.removeIf(each -> interval > 0 && each.judged() == World.ABSENT);
+          next.removeIf(each -> interval > 0 && !isAstray && each.judged() == World.ABSENT);
           return next;
         });
   }

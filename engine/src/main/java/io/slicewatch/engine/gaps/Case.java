@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.BooleanSupplier;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -149,7 +150,7 @@ final class Case {
   }
 
   long settledNs() {
-    long racingNs = Times.plus(leeway.racingNs(), Protocol.MAX_ERROR_NS + 1L);
+    long racingNs = Times.plus(Math.max(leeway.racingNs(), leeway.firedNs()), Protocol.MAX_ERROR_NS + 1L);
     return drops.isEmpty() ? racingNs : Math.max(racingNs, straying.overNs());
   }
 
@@ -189,11 +190,11 @@ final class Case {
 
   /** Notes an event that is taken while astray, or that makes it so. */
   void strayThrough(Occasion.Event event) {
-    straying = event.hasErrorBound() ? straying.until(event.latestNs()) : straying;
+    straying = straying.until(event.latestNs());
+    leeway = leeway.withError(event.errorNs());
     long reachNs = Value.later(event.timeNs(), 2L * Protocol.MAX_ERROR_NS);
     hasInexactTimes |=
-        straying.hasErrorBounds()
-            && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
+        leeway.errorNs() > 0 && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
   }
 
   private long firstPlainDeadlineNs() {
@@ -206,11 +207,17 @@ final class Case {
     return firstNs;
   }
 
-  /** Notes a deadline that is passed astray. An event just after it may have come first. */
-  void strayThrough(long deadlineNs) {
-    if (hasFired && straying.hasErrorBounds()) {
+  /**
+   * Notes a deadline that is passed astray. An event just after it may have come first, by the
+   * bounds of the steps so far or by its own.
+   */
+  void strayThrough(long deadlineNs, BooleanSupplier mayBeOvertaken) {
+    if (!hasFired) {
+      return;
+    }
+    leeway = leeway.firedAt(deadlineNs);
+    if (leeway.errorNs() > 0 || mayBeOvertaken.getAsBoolean()) {
       hasInexactTimes = true;
-      leeway = leeway.firedAt(deadlineNs);
       straying = straying.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
     }
   }
@@ -220,8 +227,11 @@ final class Case {
    * not at its stamp.
    */
   void allowForGapsAround(Timeline timeline, Occasion.Event event) {
-    long timeNs = event.timeNs();
-    long types = timeline.hiddenBetween(event.earliestNs(), timeNs);
+    allowForGapsAround(timeline, event.earliestNs(), event.timeNs(), event.errorNs());
+  }
+
+  private void allowForGapsAround(Timeline timeline, long earliestNs, long timeNs, long errorNs) {
+    long types = timeline.hiddenBetween(earliestNs, timeNs);
     if ((types & ~timeline.hiddenBetween(timeNs, timeNs)) != 0) {
       Belief[] met =
           new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
@@ -230,17 +240,17 @@ final class Case {
           possible,
           level ->
               met[level]
-                  .widened(event.errorNs())
-                  .keeping(possibleAt(timeline, event.earliestNs())));
+                  .widened(errorNs).keeping(possibleAt(timeline, earliestNs)));
     }
   }
 
   /** Returns the worlds after an event, if gaps that start within its bound held earlier ones. */
   Belief[] afterEarlier(Cause coming, Step step, Occasion.Event event) {
     long timeNs = event.timeNs();
+    long latestNs = Math.max(event.latestNs(), coming.untilNs());
     Drift drift =
         new Drift(
-            shape, binding.mask(), coming.types(), timeNs, event.latestNs(), event.latestNs() - 1);
+            shape, binding.mask(), coming.types(), timeNs, latestNs, latestNs - 1);
     Case other = new Case(shape, binding, base, drift.visit(possible), timeNs);
     other.take(step, false);
     return other.possible;
@@ -351,6 +361,7 @@ final class Case {
     boolean wasKnown = reported && hasOnePlainWorld();
     for (int level = 0; level < possible.length; level++) {
       List<World> more = early[level].keeping(timeline::allows).hidden();
+      more.addAll(parentsIfNeeded(early, level));
       more.removeIf(
           w -> w.deadlineNs().high() >= timeNs || w.deadlineNs().high() < timeNs - slackNs);
       more.addAll(firedBy(timeNs + slackNs, level));
@@ -362,10 +373,23 @@ final class Case {
     reported &= !wasKnown || hasOnePlainWorld();
   }
 
+  /**
+   * A level's plain worlds as hidden ones, if it is a parent's. The search for races does not try
+   * its deadline where the child has a row, which a gap may have ended.
+   */
+  private List<World> parentsIfNeeded(Belief[] beliefs, int level) {
+    Cause cause = isAbout(level) ? null : hiddenCause();
+    return cause == null
+        ? List.of()
+        : beliefs[level].keeping(_ -> false).worlds().stream().map(w -> w.restingOn(cause)).toList();
+  }
+
   /** What becomes of the worlds that are not the row's, if their timers fire by a time. */
   private List<World> firedBy(long timeNs, int level) {
     List<Move> moves = new ArrayList<>();
-    for (World world : possible[level].worlds()) {
+    List<World> worlds = new ArrayList<>(possible[level].worlds());
+    worlds.addAll(parentsIfNeeded(possible, level));
+    for (World world : worlds) {
       Value dueNs = world.deadlineNs();
       boolean isRows = world.isPlain() && (drops.isEmpty() || base[level].only().covers(world));
       if (dueNs.low() <= timeNs && !isRows) {
@@ -395,6 +419,10 @@ final class Case {
   private void drift(Timeline timeline, long timeNs) {
     while (nextNs <= timeNs) {
       Cause segment = timeline.segmentAt(nextNs);
+      if (segment.types() != 0 && nextNs - leeway.errorNs() <= leeway.firedNs()) {
+        // A gap may have come before a deadline that only a dropped event had started.
+        blur(0, new Cause(segment.types(), nextNs, nextNs));
+      }
       long untilNs = Math.min(segment.untilNs(), timeNs);
       long timersUntilNs = Math.min(untilNs, timeNs - 1);
       Drift drift =
@@ -420,6 +448,9 @@ final class Case {
   private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {
     drift(timeline, deadlineNs);
     Outcome outcome = take(Step.deadline(shape, deadlineNs), true);
+    if (hasFired) {
+      allowForGapsAround(timeline, deadlineNs - leeway.errorNs(), deadlineNs, leeway.errorNs());
+    }
     nextNs = deadlineNs + 1;
     listener.fired(this, outcome, deadlineNs);
   }

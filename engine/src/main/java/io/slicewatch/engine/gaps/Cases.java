@@ -245,6 +245,10 @@ final class Cases {
     Case presumed = fromRows(binding, given, timeNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
     long rowErrorNs = given == null ? 0 : given.story().worstErrorNs();
+    for (int level = 0; level < shape.levelOf(binding.mask()); level++) {
+      Instance parent = rowOf(binding.project(shape.levels[level]));
+      rowErrorNs = Math.max(rowErrorNs, parent == null ? 0 : parent.story().worstErrorNs());
+    }
     Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
     long stepsErrorNs = Math.max(rowErrorNs, mark == null ? 0 : mark.errorNs());
     long marginNs = Math.max(errorNs, stepsErrorNs);

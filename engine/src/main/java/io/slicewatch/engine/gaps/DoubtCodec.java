@@ -40,8 +40,8 @@ final class DoubtCodec {
     }
     writeAll(out, doubt.drops, DoubtCodec::writeNotice);
     if (!doubt.straying.equals(Straying.NONE) || !doubt.leeway.equals(Leeway.NONE)) {
-      doubt.straying.write(out);
-      doubt.leeway.write(out);
+      doubt.straying.write(out, doubt.nextNs);
+      doubt.leeway.write(out, doubt.nextNs);
     }
     return out.toArray();
   }
@@ -61,8 +61,8 @@ final class DoubtCodec {
       doubt.possible[level] = new Belief(in.readAll(DoubtCodec::readWorld));
     }
     doubt.drops = in.readAll(DoubtCodec::readStretch);
-    doubt.straying = in.hasMore() ? Straying.read(in) : Straying.NONE;
-    doubt.leeway = in.hasMore() ? Leeway.read(in) : Leeway.NONE;
+    doubt.straying = in.hasMore() ? Straying.read(in, doubt.nextNs) : Straying.NONE;
+    doubt.leeway = in.hasMore() ? Leeway.read(in, doubt.nextNs) : Leeway.NONE;
     return doubt;
   }
 

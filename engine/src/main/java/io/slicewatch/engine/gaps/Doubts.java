@@ -162,7 +162,9 @@ public final class Doubts implements GapHooks {
     tracker.cases.lull.refused(dropped);
     boolean isWriter = tracker.cases.shape().isWriter(route.trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
-      if (isWriter && tracker.isSurprisedBy(drop)) {
+      // A source that was waited for had promised that nothing happened before its gap.
+      boolean wasAwaited = tracker.cases.timeline.isInSilenceOfItsSource(drop);
+      if (isWriter && !wasAwaited && tracker.isSurprisedBy(Drops.within(dropped, drop))) {
         herald.tell(dropped, drop, tracker.cases.timeline);
       }
       tracker.losses.late(dropped, drop);
@@ -186,6 +188,11 @@ public final class Doubts implements GapHooks {
   @Override
   public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
     herald.mayBeLater(rule, timeNs, byNs);
+  }
+
+  @Override
+  public void mayDiffer(RuleVersion rule, long untilNs) {
+    herald.sidetracks(rule).raced(untilNs);
   }
 
   @Override

@@ -96,6 +96,16 @@ final class Drops {
     return earlyNs == 0 && lateNs == 0 ? drop : LateNews.widened(drop, earlyNs, lateNs);
   }
 
+  /** The times at which a late event may truly have happened. */
+  static Stretch within(Occasion.Event event, Stretch drop) {
+    Gap gap = drop.gap();
+    long fromNs = gap.fromNs() - (event.timeNs() - event.earliestNs());
+    return new Stretch(
+        drop.atNs(),
+        new Gap(gap.id(), gap.source(), gap.types(), fromNs, gap.reason()),
+        Value.later(drop.untilNs(), event.latestNs() - event.timeNs()));
+  }
+
   /** Shows a drop in the story of a verdict that no row tells. */
   static Evidence evidence(Stretch drop) {
     Gap gap = drop.gap();

@@ -108,13 +108,17 @@ final class Edges {
    * Has a case take an event, and allows for what gaps that start within its bound held before it.
    * Where another order may have given them another instance to act on, that is anything.
    */
-  void nearStart(Case doubt, Occasion.Event event, @Nullable Cause coming, Runnable step) {
+  void nearStart(Case doubt, Occasion.Event event, @Nullable Cause own, Runnable step) {
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    // Events that commute are taken in one order, so this one may stand for an earlier one.
+    Cause coming =
+        join(own, shape.isWriter(trigger) ? startWithin(event.timeNs(), doubt.leeway.startNs()) : null);
     if (coming == null) {
       step.run();
       return;
     }
-    RuleShape shape = cases.shape();
-    int trigger = event.route().trigger();
+    doubt.leeway = doubt.leeway.startingAt(coming.untilNs());
     if (shape.isFull(trigger) && doubt.drops.isEmpty() && hasOneOrder(doubt.binding, event)) {
       Belief[] after = doubt.afterEarlier(coming, event.step(shape), event);
       step.run();
@@ -262,7 +266,9 @@ final class Edges {
       cause = bearingOn(binding, timeNs);
     }
     List<Stretch> coming =
-        ledger.startsAnyAfter(timeNs) ? saving(timeNs, latestNs(binding, step)) : List.of();
+        ledger.startsAnyAfter(timeNs)
+            ? saving(timeNs, Math.max(startNs(binding), latestNs(binding, step)))
+            : List.of();
     if (!coming.isEmpty() && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
     }
@@ -283,6 +289,12 @@ final class Edges {
     return hasRaced(binding, step)
         ? Value.later(step.timeNs(), MOST_OVERHANG_NS)
         : latestNs(binding, step);
+  }
+
+  /** A gap that starts within the bound of an earlier step may be before this one too. */
+  private long startNs(Binding binding) {
+    Case stored = cases.find(binding);
+    return stored == null ? Long.MIN_VALUE : stored.leeway.startNs();
   }
 
   private long latestNs(Binding binding, Occasion step) {

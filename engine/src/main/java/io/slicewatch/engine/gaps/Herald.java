@@ -96,7 +96,10 @@ final class Herald {
 
   /** Tells of a late event, given the rule's gaps if it still knows them. */
   void tell(Occasion.Event event, Stretch drop, @Nullable Timeline gaps) {
-    tell(event.route().rule(), event.binding(), Drops.span(event, drop), gaps);
+    RuleVersion rule = event.route().rule();
+    boolean isExact = !event.hasErrorBound() && worstErrorNs(rule, drop.gap().fromNs()) == 0;
+    Stretch span = event.hasErrorBound() ? Drops.span(event, drop) : LateNews.widened(drop, 0, 0);
+    tell(rule, event.binding(), isExact ? drop : span, gaps);
   }
 
   /** Does the same for a gap that was announced late. */
@@ -111,14 +114,21 @@ final class Herald {
    */
   private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
-    long sinceNs = Times.plus(Times.plus(fromNs, -Protocol.MAX_ERROR_NS), -timedForNs(rule));
+    
     long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
 
     long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
-    Stretch wide = LateNews.among(span, Math.max(overNs, engine.races().worstErrorNs(sinceNs)));
-    long astrayNs = firstAstrayNs(rule, keys, wide.gap().fromNs(), gaps);
-    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs));
+    Stretch wide = LateNews.among(span, Math.max(overNs, worstErrorNs(rule, fromNs)));
+    long lateNs = wide.gap().fromNs();
+    long astrayNs =
+        sidetracks(rule).hasRacedSince(lateNs) ? Presumption.BEGINNING_NS : firstAstrayNs(rule, keys, lateNs, gaps);
+    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, worstErrorNs(rule, fromNs)));
+  }
+
+  private long worstErrorNs(RuleVersion rule, long lateNs) {
+    long sinceNs = Times.plus(Times.plus(lateNs, -Protocol.MAX_ERROR_NS), -timedForNs(rule));
+    return engine.races().worstErrorNs(sinceNs);
   }
 
   /** For how long a deadline can have the bound of the event that led to it. */

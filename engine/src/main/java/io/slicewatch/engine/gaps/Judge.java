@@ -116,7 +116,8 @@ final class Judge implements Case.TimerListener {
     }
     boolean isUnsure = followsDrop && doubt.straying.hasRaced();
     if (followsDrop && occasion instanceof Occasion.Deadline) {
-      doubt.strayThrough(occasion.timeNs());
+      long timeNs = occasion.timeNs();
+      doubt.strayThrough(timeNs, () -> edges.races().mayBeOvertaken(doubt.binding, timeNs));
     }
     if (!outcome.inRow().fails()) {
       Ruling own = isUnsure || doubt.hasInexactTimes ? ruling.atMostDoubtful() : ruling;

@@ -15,11 +15,12 @@ import java.util.Map;
  * @param keys what a late event binds, by parameter; empty if the keys are not known
  * @param stretch the events' types and times. Its place is where the rule learned of them
  * @param fromNs no violation with an earlier time can have come after them
- * @param astrayNs from then on, a drop or a gap may have made their instances other than evidence
- *     shows
+ * @param astrayNs from then on, a drop, a gap or a race may have made their instances other than
+ *     evidence shows
+ * @param errorNs how far the times in that evidence may be off
  */
 public record LateNews(
-    String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs) {
+    String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs, long errorNs) {
   /**
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.
@@ -59,6 +60,7 @@ public record LateNews(
     DoubtCodec.writeNotice(out, stretch);
     out.writeLong(fromNs);
     out.writeLong(astrayNs);
+    out.writeVarint(errorNs);
   }
 
   /** Reads what {@link #write} wrote, which at first ended with the stretch. */
@@ -70,7 +72,7 @@ public record LateNews(
     }
     Stretch stretch = DoubtCodec.readStretch(in);
     return hasTimes
-        ? new LateNews(rule, keys, stretch, in.readLong(), in.readLong())
-        : new LateNews(rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS);
+        ? new LateNews(rule, keys, stretch, in.readLong(), in.readLong(), in.readVarint())
+        : new LateNews(rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS, OTHERS_ERROR_NS);
   }
 }

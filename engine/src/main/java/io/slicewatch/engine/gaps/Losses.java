@@ -137,7 +137,8 @@ final class Losses {
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
-            admit(doubt, shape.mask(trigger), wasAllowedFor);
+            // The gap's worlds know nothing of the instances that only other orders have.
+            admit(doubt, shape.mask(trigger), wasAllowedFor && doubt.leeway.errorNs() == 0);
             doubt.leeway = doubt.leeway.lateUntil(latestNs);
             doubt.blame(drop);
           }

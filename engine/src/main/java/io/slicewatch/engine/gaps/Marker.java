@@ -226,7 +226,7 @@ final class Marker {
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
     long expiryNs = Value.later(timeNs, cases.shape().lifeAfterPartNs(part.mask()));
-    marks.putPart(part, trigger, timeNs, errorNs, Value.later(expiryNs, 2 * errorNs));
+    marks.putPart(part, trigger, timeNs, errorNs, Value.later(expiryNs, 2L * Protocol.MAX_ERROR_NS));
   }
 
   /** The mark of a step that is given with its row is deferred. */
@@ -245,7 +245,8 @@ final class Marker {
       return;
     }
     Instance row = given != null || state == World.ABSENT ? given : cases.rowOf(binding);
-    Standing standing = cases.standing(binding, row, timeNs, errorNs);
+    long worstNs = Math.max(errorNs, row == null ? 0 : row.story().worstErrorNs());
+    Standing standing = cases.standing(binding, row, timeNs, worstNs);
     Deviations deviations = standing.deviations();
     boolean isRowless = ends || state == World.ABSENT;
     if (standing.fromNs() > timeNs
@@ -259,7 +260,6 @@ final class Marker {
                 | unseenIfMarkIsWhole(timeNs)
             : deviations.afterUntraced(state, trigger, ends);
     Mark earlier = standing.mark();
-    long worstNs = Math.max(errorNs, row == null ? 0 : row.story().worstErrorNs());
     Left left =
         new Left(
             timeNs,
@@ -282,8 +282,7 @@ final class Marker {
     long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
     long news = left.states & ~presumed;
     // A timer that it started may fire so much later, as the step that it races with sees it.
-    long latestNs =
-        left.errorNs == 0 ? timeNs : Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
+    long latestNs = Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
     long expiryNs = Value.later(latestNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(latestNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {

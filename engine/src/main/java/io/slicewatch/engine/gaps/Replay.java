@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
@@ -65,7 +66,7 @@ final class Replay {
 
   /** Adds the last events that had a part of a flat rule's binding. */
   void add(PartMark part, int mask) {
-    long lifeNs = shape.lifeAfterPartNs(mask);
+    long lifeNs = Value.later(shape.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
     if (Value.later(part.timeNs(), lifeNs) >= standing.openedNs()) {
       addPart(part.timeNs(), part.trigger(), part.errorNs());
     }

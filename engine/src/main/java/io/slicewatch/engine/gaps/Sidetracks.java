@@ -53,6 +53,9 @@ final class Sidetracks {
   private Span everyKey = Span.NONE;
   private long passedNs = Long.MIN_VALUE;
 
+  /** Until then, some binding's true instance may have come of another order than its row. */
+  private long racedNs = Long.MIN_VALUE;
+
   /** Goes on to a time, until which the rule may have had some doubt. */
   void pass(long timeNs, boolean hadDoubt) {
     if (hadDoubt) {
@@ -88,6 +91,14 @@ final class Sidetracks {
         forget(recent, Objects.requireNonNull(recent.firstDueBy(recent.firstDueNs())));
       }
     }
+  }
+
+  void raced(long untilNs) {
+    racedNs = Math.max(racedNs, untilNs);
+  }
+
+  boolean hasRacedSince(long timeNs) {
+    return racedNs >= timeNs;
   }
 
   /** Notes drops or gaps whose keys are not kept. */
@@ -147,6 +158,7 @@ final class Sidetracks {
   /** Writes all but the keys. */
   void write(ByteWriter out) {
     out.writeLong(passedNs);
+    out.writeLong(racedNs);
     doubted.write(out);
     everyKey.write(out);
     allDrops.write(out);
@@ -155,6 +167,7 @@ final class Sidetracks {
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in) {
     passedNs = Math.max(passedNs, in.readLong());
+    raced(in.readLong());
     doubted.read(in);
     everyKey = everyKey.join(Span.read(in));
     allDrops = allDrops.join(Span.read(in));

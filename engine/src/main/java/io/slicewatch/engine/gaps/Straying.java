@@ -8,7 +8,7 @@ import io.slicewatch.wire.Protocol;
 /**
  * How a case has fared since dropped events made it stray from the rows.
  *
- * @param latestNs the last step with an error bound that it took astray had happened by then
+ * @param latestNs the last step that it took astray had happened by then
  * @param hasRaced whether one of those steps had a racer
  * @param isOnlyHastened whether the drops can only have brought failures forward, and every
  *     violation since has been the rows' own
@@ -17,9 +17,7 @@ import io.slicewatch.wire.Protocol;
 record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owedFailures) {
   static final Straying NONE = new Straying(Long.MIN_VALUE, false, false, 0);
 
-  boolean hasErrorBounds() {
-    return latestNs != Long.MIN_VALUE;
-  }
+  
 
   /** An event that is stamped from this time on raced with none of those steps. */
   long overNs() {
@@ -47,14 +45,14 @@ record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owe
     return new Straying(latestNs, hasRaced, false, 0);
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(latestNs);
+  void write(ByteWriter out, long nowNs) {
+    Leeway.writeTime(out, latestNs, nowNs);
     out.writeByte(hasRaced ? 1 : 0);
     out.writeByte(isOnlyHastened ? 1 : 0);
     out.writeVarint(owedFailures);
   }
 
-  static Straying read(ByteReader in) {
-    return new Straying(in.readLong(), in.readByte() != 0, in.readByte() != 0, in.readCount());
+  static Straying read(ByteReader in, long nowNs) {
+    return new Straying(Leeway.readTime(in, nowNs), in.readByte() != 0, in.readByte() != 0, in.readCount());
   }
 }

@@ -274,6 +274,7 @@ final class Tracker {
     if (fromNs <= timeNs && timeNs - fromNs <= Rehearsal.MAX_STALL_NS && !cases.concern(binding)) {
       Case doubt = cases.open(binding, row, timeNs, event.errorNs());
       doubt.take(event.step(shape), true);
+      doubt.allowForGapsAround(timeline, event);
       cases.keep(doubt, timeNs);
     }
   }

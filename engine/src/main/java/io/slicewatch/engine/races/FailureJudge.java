@@ -122,6 +122,16 @@ final class FailureJudge {
     return false;
   }
 
+  /** See {@link RaceFacts#mayBeOvertaken}. */
+  boolean mayBeOvertaken(RuleRaces races, Binding binding, long deadlineNs) {
+    Margins margins = slice(races, binding).margins;
+    return margins.slice().stream()
+        .skip(margins.firstFrom(deadlineNs + 1))
+        .takeWhile(event -> event.timeNs() - deadlineNs <= 2L * Protocol.MAX_ERROR_NS)
+        .anyMatch(event ->
+            event.span().firstNs() <= deadlineNs && !races.commutation().isObserver(event.trigger()));
+  }
+
   private Slice slice(RuleRaces races, Binding binding) {
     Key key = new Key(races.rule().index(), binding);
     Slice slice = longSlices.get(key);

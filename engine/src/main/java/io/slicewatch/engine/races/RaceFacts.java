@@ -53,6 +53,11 @@ public final class RaceFacts {
         && judge.hasRacer(races, binding, event, timeNs, false);
   }
 
+  /** Whether a later event that can change a binding may have come before an exact deadline. */
+  public boolean mayBeOvertaken(Binding binding, long deadlineNs) {
+    return races != null && judge != null && judge.mayBeOvertaken(races, binding, deadlineNs);
+  }
+
   /** Whether a failing step or a dropped event meets another instance in some other order. */
   public boolean meetsOthers(VerdictId step) {
     return races != null && races.failures.meetsOthers(step);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.function.ObjIntConsumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -149,9 +150,15 @@ public final class Races implements Lookahead, VerdictSink {
       gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
       hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
       rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
+      for (RuleRaces races : search.picking) {
+        engine.gaps().mayDiffer(races.rule(), untilNs);
+      }
+      rules.stream().mapToObj(this::ofRule).filter(races -> races.raced.size() > 0).forEach(races -> engine.gaps().mayDiffer(races.rule(), untilNs));
       if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
         Stretch given = new Stretch(cutNs, untilNs, horizonNs);
-        whenApplied = () -> noteBadTimes(around, rules, given);
+        // Late news in this very stretch must know of them.
+        forEachStep(around, rules, given, (route, event) -> noteOverhang(route, around, event));
+        whenApplied = () -> forEachStep(around, rules, given, (route, event) -> noteStoredTime(route, around, event, cutNs));
       }
     }
     return untilNs;
@@ -183,7 +190,19 @@ public final class Races implements Lookahead, VerdictSink {
     judging.or(rules);
   }
 
-  private void noteBadTimes(EventBlock block, BitSet rules, Stretch stretch) {
+  private void noteOverhang(Route route, EventBlock block, int event) {
+    long timeNs = block.timeNs(event);
+    engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
+  }
+
+  private void noteStoredTime(Route route, EventBlock block, int event, long cutNs) {
+    StoredTimes stored = ofRule(route.rule().index()).storedTimes();
+    if (stored.isNeeded()) {
+      stored.note(route, block, event, cutNs);
+    }
+  }
+
+  private void forEachStep(EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
     for (int event = 0; event < block.size(); event++) {
       long timeNs = block.timeNs(event);
       for (Route route : engine.program().type(block.type(event)).routes()) {
@@ -191,11 +210,7 @@ public final class Races implements Lookahead, VerdictSink {
             && timeNs <= stretch.untilNs()
             && rules.get(route.rule().index())
             && route.appliesAt(timeNs)) {
-          engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
-          StoredTimes stored = ofRule(route.rule().index()).storedTimes();
-          if (stored.isNeeded()) {
-            stored.note(route, block, event, stretch.cutNs());
-          }
+          taker.accept(route, event);
         }
       }
     }

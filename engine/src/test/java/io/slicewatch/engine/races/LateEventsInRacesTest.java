@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -84,6 +85,47 @@ class LateEventsInRacesTest extends StampedScenarios {
                 paid.equals("open") ? "on pay -> done" : "",
                 paid.equals("open") ? "" : "on pay -> done");
 
-    assertThat(withdrawnMs(ORDERS + rule)).hasSize(count);
+    assertThat(withdrawnMs(ORDERS + rule, 1)).hasSize(count);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 0, 4030, 1", "50, 0, 4300, 0", "0, 0, 4030, 0", "800, 1, 4500, 1"})
+  void itMayHaveComeBeforeAFailureThatIsStampedEarlier(int openBoundMs, int boundMs, int unlockMs, int count) {
+    emit(0, 0, "guard", "lock");
+    emit(4000, openBoundMs, "visitor", "open");
+    emit(9000, boundMs, "newcomer", "unlock");
+    lateFrom(unlockMs);
+
+    assertThat(withdrawnMs(DOOR, 1)).hasSize(count);
+    assertThat(withdrawnMs(DOOR, 3)).as("in one batch").hasSize(count);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 1", "50, 0"})
+  void anotherSourcesGapStandsForItOnlyIfThatHoldsAllOfItsBound(int boundMs, int count) {
+    emit(0, 0, "guard", "lock");
+    emit(300, 0, "visitor", "open");
+    fallsSilent("unlock");
+    emit(9000, boundMs, "newcomer", "unlock");
+    lateFrom(600);
+
+    assertThat(withdrawnMs(DOOR, 1)).hasSize(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noLateEventAvertsWhatALaterOneMadeCertain(boolean followsGap) {
+    if (followsGap) {
+      gap("unlock", 100, 200);
+    }
+    emit(4000, 1, "guard", "lock");
+    emit(4500, 1, "visitor", "open");
+    emit(9000, 1, "newcomer", "lock");
+    lateFrom(1000);
+    emit(9001, 1, "newcomer", "unlock");
+    lateFrom(1100);
+
+    assertThat(failures(DOOR)).containsExactly("violation 4500");
+    assertThat(withdrawnMs(DOOR, 1)).isEmpty();
   }
 }

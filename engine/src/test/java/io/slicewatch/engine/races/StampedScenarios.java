@@ -88,8 +88,8 @@ abstract class StampedScenarios {
   }
 
   /** Gives the times of the violations that late events withdraw. */
-  List<Long> withdrawnMs(String rules) {
-    return shards(Program.of(RuleSet.compile(rules)), 1).whole().withdrawn().stream()
+  List<Long> withdrawnMs(String rules, int entryEvents) {
+    return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().withdrawn().stream()
         .map(verdict -> (verdict.timeNs() - at(0)) / MS)
         .toList();
   }
