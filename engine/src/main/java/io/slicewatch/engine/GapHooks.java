@@ -75,7 +75,9 @@ public interface GapHooks {
   /** A step of a rule may truly have come so long after its time. Tell this even while idle. */
   void mayBeLater(RuleVersion rule, long timeNs, long byNs);
 
-  /** Until a time, other orders may give some binding another instance. Tell this even while idle. */
+  /**
+   * Until a time, other orders may give some binding another instance. Tell this even while idle.
+   */
   void mayDiffer(RuleVersion rule, long untilNs);
 
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */

@@ -84,8 +84,7 @@ record Aversion(
     return step instanceof Evidence.Event
         && all.stream()
             .skip(all.indexOf(step) + 1L)
-            .noneMatch(later ->
-                later.timeNs() - step.timeNs() < 2 * errorNs);
+            .noneMatch(later -> later.timeNs() - step.timeNs() < 2 * errorNs);
   }
 
   boolean isPossible() {

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.BooleanSupplier;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +150,8 @@ final class Case {
   }
 
   long settledNs() {
-    long racingNs = Times.plus(Math.max(leeway.racingNs(), leeway.firedNs()), Protocol.MAX_ERROR_NS + 1L);
+    long racingNs =
+        Times.plus(Math.max(leeway.racingNs(), leeway.firedNs()), Protocol.MAX_ERROR_NS + 1L);
     return drops.isEmpty() ? racingNs : Math.max(racingNs, straying.overNs());
   }
 
@@ -194,7 +195,8 @@ final class Case {
     leeway = leeway.withError(event.errorNs());
     long reachNs = Value.later(event.timeNs(), 2L * Protocol.MAX_ERROR_NS);
     hasInexactTimes |=
-        leeway.errorNs() > 0 && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
+        leeway.errorNs() > 0
+            && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
   }
 
   private long firstPlainDeadlineNs() {
@@ -237,10 +239,7 @@ final class Case {
           new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
       possible = new Belief[met.length];
       Arrays.setAll(
-          possible,
-          level ->
-              met[level]
-                  .widened(errorNs).keeping(possibleAt(timeline, earliestNs)));
+          possible, level -> met[level].widened(errorNs).keeping(possibleAt(timeline, earliestNs)));
     }
   }
 
@@ -248,9 +247,7 @@ final class Case {
   Belief[] afterEarlier(Cause coming, Step step, Occasion.Event event) {
     long timeNs = event.timeNs();
     long latestNs = Math.max(event.latestNs(), coming.untilNs());
-    Drift drift =
-        new Drift(
-            shape, binding.mask(), coming.types(), timeNs, latestNs, latestNs - 1);
+    Drift drift = new Drift(shape, binding.mask(), coming.types(), timeNs, latestNs, latestNs - 1);
     Case other = new Case(shape, binding, base, drift.visit(possible), timeNs);
     other.take(step, false);
     return other.possible;
@@ -381,7 +378,9 @@ final class Case {
     Cause cause = isAbout(level) ? null : hiddenCause();
     return cause == null
         ? List.of()
-        : beliefs[level].keeping(_ -> false).worlds().stream().map(w -> w.restingOn(cause)).toList();
+        : beliefs[level].keeping(_ -> false).worlds().stream()
+            .map(w -> w.restingOn(cause))
+            .toList();
   }
 
   /** What becomes of the worlds that are not the row's, if their timers fire by a time. */

@@ -113,7 +113,9 @@ final class Edges {
     int trigger = event.route().trigger();
     // Events that commute are taken in one order, so this one may stand for an earlier one.
     Cause coming =
-        join(own, shape.isWriter(trigger) ? startWithin(event.timeNs(), doubt.leeway.startNs()) : null);
+        join(
+            own,
+            shape.isWriter(trigger) ? startWithin(event.timeNs(), doubt.leeway.startNs()) : null);
     if (coming == null) {
       step.run();
       return;

@@ -114,7 +114,7 @@ final class Herald {
    */
   private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
-    
+
     long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
 
@@ -122,8 +122,12 @@ final class Herald {
     Stretch wide = LateNews.among(span, Math.max(overNs, worstErrorNs(rule, fromNs)));
     long lateNs = wide.gap().fromNs();
     long astrayNs =
-        sidetracks(rule).hasRacedSince(lateNs) ? Presumption.BEGINNING_NS : firstAstrayNs(rule, keys, lateNs, gaps);
-    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, worstErrorNs(rule, fromNs)));
+        sidetracks(rule).hasRacedSince(lateNs)
+            ? Presumption.BEGINNING_NS
+            : firstAstrayNs(rule, keys, lateNs, gaps);
+    listener.accept(
+        new LateNews(
+            rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, worstErrorNs(rule, fromNs)));
   }
 
   private long worstErrorNs(RuleVersion rule, long lateNs) {

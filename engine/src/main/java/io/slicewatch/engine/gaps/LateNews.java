@@ -20,7 +20,12 @@ import java.util.Map;
  * @param errorNs how far the times in that evidence may be off
  */
 public record LateNews(
-    String rule, Map<String, String> keys, Stretch stretch, long fromNs, long astrayNs, long errorNs) {
+    String rule,
+    Map<String, String> keys,
+    Stretch stretch,
+    long fromNs,
+    long astrayNs,
+    long errorNs) {
   /**
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.
@@ -73,6 +78,7 @@ public record LateNews(
     Stretch stretch = DoubtCodec.readStretch(in);
     return hasTimes
         ? new LateNews(rule, keys, stretch, in.readLong(), in.readLong(), in.readVarint())
-        : new LateNews(rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS, OTHERS_ERROR_NS);
+        : new LateNews(
+            rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS, OTHERS_ERROR_NS);
   }
 }

@@ -14,10 +14,13 @@ import io.slicewatch.engine.ByteWriter;
  * @param startNs the last gap that starts within the bound of one of its events
  */
 record Leeway(long errorNs, long firedNs, long racingNs, long lateNs, long startNs) {
-  static final Leeway NONE = new Leeway(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+  static final Leeway NONE =
+      new Leeway(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
 
   Leeway withError(long stepErrorNs) {
-    return stepErrorNs > errorNs ? new Leeway(stepErrorNs, firedNs, racingNs, lateNs, startNs) : this;
+    return stepErrorNs > errorNs
+        ? new Leeway(stepErrorNs, firedNs, racingNs, lateNs, startNs)
+        : this;
   }
 
   Leeway firedAt(long deadlineNs) {
@@ -44,7 +47,12 @@ record Leeway(long errorNs, long firedNs, long racingNs, long lateNs, long start
   }
 
   static Leeway read(ByteReader in, long nowNs) {
-    return new Leeway(in.readVarint(), readTime(in, nowNs), readTime(in, nowNs), readTime(in, nowNs), readTime(in, nowNs));
+    return new Leeway(
+        in.readVarint(),
+        readTime(in, nowNs),
+        readTime(in, nowNs),
+        readTime(in, nowNs),
+        readTime(in, nowNs));
   }
 
   /** Most such times are not set, and the others are near the case's own. */

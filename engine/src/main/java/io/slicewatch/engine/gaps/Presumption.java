@@ -213,7 +213,8 @@ final class Presumption {
       long lastNs = extent == null ? Long.MIN_VALUE : extent.untilNs();
       long memoryNs = extent == null ? 0 : memoryNs(types);
       // By its error bound, the step that began a stay may have come before the window ended.
-      long quietAfterNs = Value.later(Value.later(lastNs, shape.longestStayNs()), Protocol.MAX_ERROR_NS);
+      long quietAfterNs =
+          Value.later(Value.later(lastNs, shape.longestStayNs()), Protocol.MAX_ERROR_NS);
       reach = new Reach(types, lastNs, memoryNs, quietAfterNs, memoryNs == Timer.NEVER);
     }
     return reach;

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -17,8 +17,6 @@ import io.slicewatch.wire.Protocol;
 record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owedFailures) {
   static final Straying NONE = new Straying(Long.MIN_VALUE, false, false, 0);
 
-  
-
   /** An event that is stamped from this time on raced with none of those steps. */
   long overNs() {
     return Times.plus(latestNs, Protocol.MAX_ERROR_NS + 1L);
@@ -53,6 +51,7 @@ record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owe
   }
 
   static Straying read(ByteReader in, long nowNs) {
-    return new Straying(Leeway.readTime(in, nowNs), in.readByte() != 0, in.readByte() != 0, in.readCount());
+    return new Straying(
+        Leeway.readTime(in, nowNs), in.readByte() != 0, in.readByte() != 0, in.readCount());
   }
 }

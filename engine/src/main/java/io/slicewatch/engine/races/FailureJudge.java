@@ -129,7 +129,8 @@ final class FailureJudge {
         .skip(margins.firstFrom(deadlineNs + 1))
         .takeWhile(event -> event.timeNs() - deadlineNs <= 2L * Protocol.MAX_ERROR_NS)
         .anyMatch(event ->
-            event.span().firstNs() <= deadlineNs && !races.commutation().isObserver(event.trigger()));
+            event.span().firstNs() <= deadlineNs
+                && !races.commutation().isObserver(event.trigger()));
   }
 
   private Slice slice(RuleRaces races, Binding binding) {

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.ObjIntConsumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -26,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -153,12 +153,21 @@ public final class Races implements Lookahead, VerdictSink {
       for (RuleRaces races : search.picking) {
         engine.gaps().mayDiffer(races.rule(), untilNs);
       }
-      rules.stream().mapToObj(this::ofRule).filter(races -> races.raced.size() > 0).forEach(races -> engine.gaps().mayDiffer(races.rule(), untilNs));
+      rules.stream()
+          .mapToObj(this::ofRule)
+          .filter(races -> races.raced.size() > 0)
+          .forEach(races -> engine.gaps().mayDiffer(races.rule(), untilNs));
       if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
         Stretch given = new Stretch(cutNs, untilNs, horizonNs);
         // Late news in this very stretch must know of them.
         forEachStep(around, rules, given, (route, event) -> noteOverhang(route, around, event));
-        whenApplied = () -> forEachStep(around, rules, given, (route, event) -> noteStoredTime(route, around, event, cutNs));
+        whenApplied =
+            () ->
+                forEachStep(
+                    around,
+                    rules,
+                    given,
+                    (route, event) -> noteStoredTime(route, around, event, cutNs));
       }
     }
     return untilNs;
@@ -202,7 +211,8 @@ public final class Races implements Lookahead, VerdictSink {
     }
   }
 
-  private void forEachStep(EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
+  private void forEachStep(
+      EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
     for (int event = 0; event < block.size(); event++) {
       long timeNs = block.timeNs(event);
       for (Route route : engine.program().type(block.type(event)).routes()) {

@@ -20,7 +20,8 @@ class CoincidencesTest extends StampedScenarios {
         arguments(
             "a later event may precede a deadline that an exact drop started",
             "s0 { on a -> s1 } s1 { after 2s FAIL -> done }",
-            "lost a 3900 0; a 6148 400", 5900),
+            "lost a 3900 0; a 6148 400",
+            5900),
         arguments(
             "a reader may precede the exact event that ended a drop's effect",
             "s0 { on a -> s1 } s1 { on u FAIL  after 2s -> s2 } "
@@ -100,8 +101,8 @@ class CoincidencesTest extends StampedScenarios {
   }
 
   /**
-   * Each input is {@code [lost] TYPE MS BOUND}, {@code late TYPE MS PLACE}, or {@code gap} or {@code
-   * silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key.
+   * Each input is {@code [lost] TYPE MS BOUND}, {@code late TYPE MS PLACE}, or {@code gap} or
+   * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key.
    */
   private void assertInDoubt(String states, String inputs, long ms) {
     for (String input : inputs.split("; ", -1)) {

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late event races with other steps by its own bound and by theirs. */
 class LateEventsInRacesTest extends StampedScenarios {
@@ -90,7 +90,8 @@ class LateEventsInRacesTest extends StampedScenarios {
 
   @ParameterizedTest
   @CsvSource({"50, 0, 4030, 1", "50, 0, 4300, 0", "0, 0, 4030, 0", "800, 1, 4500, 1"})
-  void itMayHaveComeBeforeAFailureThatIsStampedEarlier(int openBoundMs, int boundMs, int unlockMs, int count) {
+  void itMayHaveComeBeforeAFailureThatIsStampedEarlier(
+      int openBoundMs, int boundMs, int unlockMs, int count) {
     emit(0, 0, "guard", "lock");
     emit(4000, openBoundMs, "visitor", "open");
     emit(9000, boundMs, "newcomer", "unlock");
