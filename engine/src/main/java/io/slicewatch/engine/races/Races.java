@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -196,8 +197,17 @@ public final class Races implements Lookahead, VerdictSink {
     gradeUntilNs[grade] = Math.max(gradeUntilNs[grade], stretch.untilNs());
     hasSeenErrors |= grade != ErrorGrade.EXACT;
     rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
+    rules.stream()
+        .mapToObj(this::ofRule)
+        .filter(races -> races.picked.size() > 0 || races.raced.size() > 0)
+        .forEach(races -> engine.gaps().mayDiffer(races.rule(), stretch.untilNs()));
     if (ErrorGrade.errorNs(grade) > StoredTimes.USUAL_ERROR_NS) {
-      whenApplied = () -> noteBadTimes(slices.chains.block(), rules, stretch);
+      EventBlock around = slices.chains.block();
+      // Late news in this very stretch must know of them.
+      forEachStep(around, rules, stretch, (route, event) -> noteOverhang(route, around, event));
+      ObjIntConsumer<Route> note =
+          (route, event) -> noteStoredTime(route, around, event, stretch.cutNs());
+      whenApplied = () -> forEachStep(around, rules, stretch, note);
     }
   }
 
@@ -306,7 +316,20 @@ public final class Races implements Lookahead, VerdictSink {
     judging.or(rules);
   }
 
-  private void noteBadTimes(EventBlock block, BitSet rules, Stretch stretch) {
+  private void noteOverhang(Route route, EventBlock block, int event) {
+    long timeNs = block.timeNs(event);
+    engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
+  }
+
+  private void noteStoredTime(Route route, EventBlock block, int event, long cutNs) {
+    StoredTimes stored = ofRule(route.rule().index()).storedTimes();
+    if (stored.isNeeded()) {
+      stored.note(route, block, event, cutNs);
+    }
+  }
+
+  private void forEachStep(
+      EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
     for (int event = 0; event < block.size(); event++) {
       long timeNs = block.timeNs(event);
       for (Route route : engine.program().type(block.type(event)).routes()) {
@@ -314,11 +337,7 @@ public final class Races implements Lookahead, VerdictSink {
             && timeNs <= stretch.untilNs()
             && rules.get(route.rule().index())
             && route.appliesAt(timeNs)) {
-          engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
-          StoredTimes stored = ofRule(route.rule().index()).storedTimes();
-          if (stored.isNeeded()) {
-            stored.note(route, block, event, stretch.cutNs());
-          }
+          taker.accept(route, event);
         }
       }
     }
