@@ -32,7 +32,7 @@ Later seeds showed that a second leap used up the time of an open trial, and tha
 A post that comes just after a node's pause, before its next probe is answered, has a bound like one that came during it. The lane's log has a new note, and its head a new member.
 
 **Ideas that were dropped.** Holding the clock back over every leap, or counting every leap in its error, would close the holes below. Both turn each long collection of garbage into wide bounds and gaps.
-I tried the second again, for emitters' readings only, and 2 of 300 seeds had a needless gap after a lone node's pause. A leap can only put a clock ahead. Widening just the early end costs nothing, since an emitter has that end from its earlier readings.
+I tried the second again, for emitters' readings only, and 2 of 300 seeds had a needless gap after a lone node's pause. A leap can only put a clock ahead. Widening just the early end costs a running emitter nothing, since it has that end from its earlier readings. A new one has not, which was [N292](N292-pause-gives-new-emitters-a-clock-gap.md).
 
 **Left.** No wrong verdict. A clock never goes back, so a node whose every clock jumped takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.
 A jump that is shorter than the round trips between the nodes cannot be told from a change in the network's delay one way.

@@ -208,6 +208,28 @@ class ClockJumpsTest {
     }
   }
 
+  /** Nothing bears out the leap of a leader that wakes first. */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 4000})
+  void anEmitterThatStartsDuringAPauseOfEveryNodeGetsTheTrueTime(int pauseMs) {
+    run(5000);
+    Host leader = node(0);
+    cluster.hosts().forEach(Host::pause);
+    run(pauseMs - 300);
+    List<Application> born =
+        IntStream.range(0, 6)
+            .mapToObj(i -> new Application(cluster, "shop" + i, List.of(RuleSet.compile(RULES).event("order")), 1 << 20, 100))
+            .toList();
+    run(300);
+    leader.resume();
+    run(100);
+    cluster.hosts().forEach(Host::resume);
+    for (Application shop : born) {
+      assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(8))).isTrue();
+      assertThat(shop.clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(5_000_000L));
+    }
+  }
+
   private void assertOnlyAClockGapIsReported() {
     assertThat(subscriber.violations()).isEmpty();
     assertThat(subscriber.verdicts())

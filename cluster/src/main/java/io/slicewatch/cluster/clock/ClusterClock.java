@@ -15,6 +15,14 @@ public interface ClusterClock {
     return nowNs();
   }
 
+  /**
+   * Whether it has just made such a leap. Its readings then have a loose early end, which is no use
+   * to anyone who has no others.
+   */
+  default boolean hasJustLeapt() {
+    return false;
+  }
+
   /** How much of the time at a recent moment on the monotonic clock rests on such a leap. */
   default long unconfirmedAtNs(long monotonicNs) {
     return 0;

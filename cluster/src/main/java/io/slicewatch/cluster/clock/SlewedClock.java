@@ -120,11 +120,16 @@ public final class SlewedClock implements ClusterClock {
     return Math.clamp(momentNs - leapBeganNs, 0, leapNs);
   }
 
+  @Override
+  public synchronized boolean hasJustLeapt() {
+    return look() - leapEndedNs < DISPUTED_WITHIN_NS && leapNs > 0;
+  }
+
   /** A leap can only have put this clock ahead, so it widens only the reading's early end. */
   @Override
   public synchronized ClockReading reading(long stampNs, long receivedNs) {
     long nowNs = nowNs();
-    long halfNs = lookedNs - leapEndedNs < DISPUTED_WITHIN_NS ? leapNs / 2 : 0;
+    long halfNs = hasJustLeapt() ? leapNs / 2 : 0;
     return new ClockReading(stampNs, receivedNs - halfNs, nowNs - halfNs, errorNs() + halfNs);
   }
 

@@ -37,7 +37,8 @@ public final class Directory implements ClientListener {
       @Override
       public void frame(byte[] bytes, int offset, int length) {
         ClusterMap known = map.get();
-        if (known == null) {
+        // A new emitter takes its first readings here, and soon asks again.
+        if (known == null || clock.hasJustLeapt()) {
           client.close();
           return;
         }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
 final class RelayRoutes {
+  private static final long NS_BETWEEN_LOOKS = 5_000_000;
+  private static final int MOST_LOOKS_AT_A_LEAP = 250;
+
   private static final long MAX_POSITION = Long.MAX_VALUE / 2;
   private static final long MAX_SPAN_NS = Duration.ofDays(365).toNanos();
   private static final int MAX_LOSSES = 1000;
@@ -46,7 +50,11 @@ final class RelayRoutes {
   }
 
   private Answer time() {
-    ClockReading now = clock().reading(0, clock().nowNs());
+    ClusterClock clock = clock();
+    for (int looks = 0; looks < MOST_LOOKS_AT_A_LEAP && clock.hasJustLeapt(); looks++) {
+      LockSupport.parkNanos(NS_BETWEEN_LOOKS);
+    }
+    ClockReading now = clock.reading(0, clock.nowNs());
     return cluster.withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())));
   }
 
