@@ -218,7 +218,13 @@ class ClockJumpsTest {
     run(pauseMs - 300);
     List<Application> born =
         IntStream.range(0, 6)
-            .mapToObj(i -> new Application(cluster, "shop" + i, List.of(RuleSet.compile(RULES).event("order")), 1 << 20, 100))
+            .mapToObj(i ->
+                new Application(
+                    cluster,
+                    "shop" + i,
+                    List.of(RuleSet.compile(RULES).event("order")),
+                    1 << 20,
+                    100))
             .toList();
     run(300);
     leader.resume();

@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
