@@ -8,7 +8,8 @@ State: fixed
 
 **Cause.** The agent keeps lanes waiting for a newcomer by holding back the host's other promises. After half a second those sources are overdue, and hold only their own types. But the agent itself waited 1.5 s for the paused node before it tried another.
 
-**Fix.** A relay's small calls go to a second node too after 100 ms, and the first answer counts. All of them were already safe to repeat.
+**Fix.** A reading of the time and a new source's first batch go to a second node too after 100 ms, and the first answer counts. Both were already safe to repeat. At first every small batch did, which caused
+[N272](N272-second-calls-swamp-an-agent.md). See also [N271](N271-second-call-to-the-same-node.md).
 
 | Weighed | Why not |
 |---|---|
@@ -19,4 +20,4 @@ State: fixed
 
 **Limit.** An agent that reaches no node for half a second cannot speak for a new source, which is then one that the cluster has never heard of.
 
-**Cost.** While commits take over 100 ms, small batches are sent twice.
+**Cost.** While commits are slow, a source's first batch is sent up to three times, on new connections.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The second call goes half the list on, and a third to its other end.
 
-**Test.** `RelayCallsTest.norOneThatItKnowsByTwoNames`. **Cost.** While commits take over 200 ms, small batches are sent three times.
+**Test.** `RelayCallsTest.norOneThatItKnowsByTwoNames`.

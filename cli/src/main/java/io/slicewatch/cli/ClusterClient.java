@@ -86,7 +86,6 @@ final class ClusterClient {
     }
   }
 
-  private static final Duration MOMENT = Duration.ofMillis(100);
   private static final ExecutorService CALLERS = Executors.newVirtualThreadPerTaskExecutor();
 
   private final CopyOnWriteArrayList<String> endpoints;
@@ -224,7 +223,7 @@ final class ClusterClient {
    * Does the same with a request that is safe to repeat. If its node takes longer than a moment,
    * another is asked too, and then a third, and whichever answers first is kept to.
    */
-  byte[] bytesSoon(String path, byte @Nullable [] body, int timeoutMs) {
+  byte[] bytesSoon(String path, byte @Nullable [] body, int timeoutMs, Duration moment) {
     if (endpoints.size() == 1) {
       return bytes(path, body, timeoutMs);
     }
@@ -234,7 +233,7 @@ final class ClusterClient {
         IntStream.of(0, endpoints.size() / 2, endpoints.size() - 1).distinct().toArray()) {
       ClusterClient caller = forAnotherCaller(nodesOn);
       caller.everAnswered = everAnswered;
-      Duration headStart = MOMENT.multipliedBy(tries.size());
+      Duration headStart = moment.multipliedBy(tries.size());
       tries.add(() -> {
         Thread.sleep(headStart);
         return Map.entry(caller, caller.bytes(path, body, timeoutMs));

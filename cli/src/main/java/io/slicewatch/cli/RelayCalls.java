@@ -4,6 +4,8 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -13,10 +15,10 @@ final class RelayCalls implements Nodes {
   private static final int BATCH_TIMEOUT_MS = 1500;
 
   /**
-   * A call of up to this size waits for no one node. Lanes wait only half a second for a promise,
-   * and then pass the events of sources that they have not heard of yet.
+   * A reading of the time and a log's first batch wait this long for one node, or twice as long as
+   * the last reading took. Lanes pass a source that they have not heard of after 0.3 s.
    */
-  private static final int SMALL_BYTES = 64 << 10;
+  private static final long LEAST_MOMENT_NS = 100_000_000;
 
   private static final int TIME_TIMEOUT_MS = 500;
 
@@ -28,30 +30,39 @@ final class RelayCalls implements Nodes {
   /** The client that reads the time, and whose node new logs start from. */
   private final ClusterClient first;
 
-  private volatile long lastErrorNs = Long.MAX_VALUE;
+  /** How long the last reading took. All logs share it. */
+  private final AtomicLong readingNs;
 
-  RelayCalls(ClusterClient client, ClusterClient first) {
+  private volatile long lastErrorNs = Long.MAX_VALUE;
+  private volatile boolean hasRelayed;
+
+  RelayCalls(ClusterClient client) {
+    this(client, client, new AtomicLong());
+  }
+
+  private RelayCalls(ClusterClient client, ClusterClient first, AtomicLong readingNs) {
     this.client = client;
     this.first = first;
+    this.readingNs = readingNs;
   }
 
   static Nodes of(ClusterOption cluster) {
     // Every log keeps a connection, and Java would close all but five after each call.
     System.setProperty("http.maxConnections", "10000");
-    ClusterClient client = cluster.client();
-    return new RelayCalls(client, client);
+    return new RelayCalls(cluster.client());
   }
 
   @Override
   public Nodes forLog(int nodesOn) {
-    return new RelayCalls(client.forAnotherCaller(nodesOn), first);
+    return new RelayCalls(client.forAnotherCaller(nodesOn), first, readingNs);
   }
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) throws IOException {
     int tried = client.node();
     RelayBatch.Receipt receipt =
-        call("/v1/relay", batch.encode(), BATCH_TIMEOUT_MS, RelayBatch.Receipt.class);
+        call("/v1/relay", batch.encode(), BATCH_TIMEOUT_MS, !hasRelayed, RelayBatch.Receipt.class);
+    hasRelayed = true;
     if (first.node() == tried) {
       // A node that takes no batches may still tell the time, and no new log should start there.
       first.turnTo(client.node());
@@ -61,7 +72,9 @@ final class RelayCalls implements Nodes {
 
   @Override
   public RelayBatch.Time time() throws IOException {
-    RelayBatch.Time time = call("/v1/time", null, TIME_TIMEOUT_MS, RelayBatch.Time.class);
+    long askedNs = System.nanoTime();
+    RelayBatch.Time time = call("/v1/time", null, TIME_TIMEOUT_MS, true, RelayBatch.Time.class);
+    readingNs.set(System.nanoTime() - askedNs);
     boolean isAdrift = time.errorNs() > Math.max(USUAL_ERROR_NS, lastErrorNs);
     lastErrorNs = isAdrift ? Long.MAX_VALUE : time.errorNs();
     if (isAdrift) {
@@ -70,12 +83,12 @@ final class RelayCalls implements Nodes {
     return time;
   }
 
-  private <T> T call(String path, byte @Nullable [] body, int timeoutMs, Class<T> type)
+  private <T> T call(String path, byte @Nullable [] body, int timeoutMs, boolean isUrgent, Class<T> type)
       throws IOException {
     try {
-      boolean isSmall = body == null || body.length <= SMALL_BYTES;
+      Duration moment = Duration.ofNanos(Math.max(LEAST_MOMENT_NS, 2 * readingNs.get()));
       return Answer.JSON.readValue(
-          isSmall ? client.bytesSoon(path, body, timeoutMs) : client.bytes(path, body, timeoutMs),
+          isUrgent ? client.bytesSoon(path, body, timeoutMs, moment) : client.bytes(path, body, timeoutMs),
           type);
     } catch (JacksonException e) {
       throw new IOException("what answers at --cluster is not a Slicewatch node", e);

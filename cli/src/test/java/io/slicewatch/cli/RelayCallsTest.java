@@ -3,6 +3,7 @@ package io.slicewatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.server.http.Answer;
@@ -12,9 +13,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 /** A relay whose first node is cut off from the others, and still answers. */
 class RelayCallsTest {
   private static final long MS = 1_000_000;
+  private static final Duration MOMENT = Duration.ofMillis(100);
   private static final RelayBatch BATCH =
       new RelayBatch(
           new RelayBatch.Header(
@@ -31,11 +35,12 @@ class RelayCallsTest {
 
   private final AtomicLong driftNs = new AtomicLong(10 * MS);
   private final AtomicInteger refused = new AtomicInteger();
+  private final AtomicInteger slowCalls = new AtomicInteger();
   private final HttpServer cutOff = node(() -> driftNs.addAndGet(MS), 503);
   private final HttpServer healthy = node(() -> MS, 200);
   private final ClusterClient client =
       new ClusterClient(List.of(endpointOf(cutOff), endpointOf(healthy)), null);
-  private final Nodes nodes = new RelayCalls(client, client);
+  private final Nodes nodes = new RelayCalls(client);
 
   RelayCallsTest() throws IOException {}
 
@@ -72,7 +77,7 @@ class RelayCallsTest {
           new ClusterClient(
               List.of("127.0.0.1:" + paused.getLocalPort(), endpointOf(healthy)), null);
 
-      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000)).isNotEmpty();
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000, MOMENT)).isNotEmpty();
       assertThat(caller.node()).isOne();
     }
   }
@@ -86,8 +91,30 @@ class RelayCallsTest {
           new ClusterClient(
               List.of("localhost:" + port, "127.0.0.1:" + port, endpointOf(healthy)), null);
 
-      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000)).isNotEmpty();
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000, MOMENT)).isNotEmpty();
     }
+  }
+
+  @Test
+  void onlyALogsFirstBatchGoesToASecondNodeForBeingSlow() throws IOException {
+    cutOff.removeContext("/");
+    cutOff.createContext("/", this::answerSlowly);
+    healthy.removeContext("/");
+    healthy.createContext("/", this::answerSlowly);
+    Nodes log = nodes.forLog(0);
+    for (int batches = 0; batches < 6; batches++) {
+      log.relay(BATCH);
+    }
+
+    assertThat(slowCalls.get()).isBetween(6, 7);
+  }
+
+  private void answerSlowly(HttpExchange call) throws IOException {
+    slowCalls.incrementAndGet();
+    LockSupport.parkNanos(3 * MOMENT.toNanos());
+    call.sendResponseHeaders(200, 2);
+    call.getResponseBody().write("{}".getBytes(UTF_8));
+    call.close();
   }
 
   private HttpServer node(LongSupplier errorNs, int batchStatus) throws IOException {
