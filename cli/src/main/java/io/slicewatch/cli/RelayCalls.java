@@ -83,12 +83,15 @@ final class RelayCalls implements Nodes {
     return time;
   }
 
-  private <T> T call(String path, byte @Nullable [] body, int timeoutMs, boolean isUrgent, Class<T> type)
+  private <T> T call(
+      String path, byte @Nullable [] body, int timeoutMs, boolean isUrgent, Class<T> type)
       throws IOException {
     try {
       Duration moment = Duration.ofNanos(Math.max(LEAST_MOMENT_NS, 2 * readingNs.get()));
       return Answer.JSON.readValue(
-          isUrgent ? client.bytesSoon(path, body, timeoutMs, moment) : client.bytes(path, body, timeoutMs),
+          isUrgent
+              ? client.bytesSoon(path, body, timeoutMs, moment)
+              : client.bytes(path, body, timeoutMs),
           type);
     } catch (JacksonException e) {
       throw new IOException("what answers at --cluster is not a Slicewatch node", e);
