@@ -59,7 +59,8 @@ public interface Engine extends Instances, AutoCloseable {
    * Starts a turn, in which a rule that has a storm of work is <em>interrupted</em>. The engine
    * then keeps the rest of what that rule is given, the arrays of its events included, and its cut
    * stays where it was though its rows have gone past it. No rule is interrupted before this is
-   * first called. A rule with a storm of races is only {@linkplain Lookahead#prepare left at its cut}.
+   * first called. A rule with a storm of races is only {@linkplain Lookahead#prepare left at its
+   * cut}.
    *
    * @param steps how many timers and children a rule may step. A verdict counts as several
    * @param rules those that may be interrupted

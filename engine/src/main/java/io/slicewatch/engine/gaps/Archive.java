@@ -1,15 +1,17 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.wire.Keys;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,10 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.nio.IntBuffer;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.wire.Keys;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pages of a {@link SpillingMap}'s entries, which never change. They are among the engine's {@link
@@ -94,7 +94,10 @@ final class Archive {
       Memory.write(pages.address(page) + Integer.BYTES, out.array(), 0, length);
       out.clear();
       live.set(page);
-      byDue.put(key(page), ByteBuffer.allocate(Integer.BYTES).putInt(page).array(), entries.get(first).dueNs);
+      byDue.put(
+          key(page),
+          ByteBuffer.allocate(Integer.BYTES).putInt(page).array(),
+          entries.get(first).dueNs);
       hashes(entries.subList(first, end))
           .forEach(hash -> pagesByHash.computeIfAbsent(hash, _ -> new ArrayList<>()).add(page));
     }
@@ -118,7 +121,8 @@ final class Archive {
     }
     long lastNs = listed == null ? dueNs : Math.max(dueNs, ByteBuffer.wrap(listed).getLong());
     lastNs = only == 0 ? lastNs : Math.max(lastNs, read(only).getFirst().dueNs);
-    int[] all = IntStream.concat(livePages(listed), added.stream().mapToInt(page -> page)).toArray();
+    int[] all =
+        IntStream.concat(livePages(listed), added.stream().mapToInt(page -> page)).toArray();
     ByteBuffer list = ByteBuffer.allocate(Long.BYTES + all.length * Integer.BYTES).putLong(lastNs);
     list.asIntBuffer().put(all);
     crowded.put(key(hash), list.array(), lastNs);
@@ -168,7 +172,9 @@ final class Archive {
 
   private void takePage(int page, Consumer<Entry> taker) {
     List<Entry> entries = read(page);
-    hashes(entries).filter(hash -> !crowded.has(key(hash))).forEach(hash -> index.remove(hash, page));
+    hashes(entries)
+        .filter(hash -> !crowded.has(key(hash)))
+        .forEach(hash -> index.remove(hash, page));
     byDue.remove(key(page));
     live.clear(page);
     freeUnlessNeeded(page);
@@ -186,7 +192,9 @@ final class Archive {
     return entries;
   }
 
-  /** Returns the present pages, each of which can be read until it is {@linkplain #release done}. */
+  /**
+   * Returns the present pages, each of which can be read until it is {@linkplain #release done}.
+   */
   BitSet hold() {
     awaited.add((BitSet) live.clone());
     return awaited.getLast();

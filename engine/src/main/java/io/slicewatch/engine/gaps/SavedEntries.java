@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -26,7 +26,9 @@ public final class SavedEntries {
   /** A piece reads no more pages than this, however few of their entries are wanted. */
   private static final int PIECE_PAGES = 48;
 
-  /** The pages of an archive that are yet to be read. They need no copy, since they never change. */
+  /**
+   * The pages of an archive that are yet to be read. They need no copy, since they never change.
+   */
   private record Held(
       int rule, int mapIndex, Archive archive, BitSet pages, Predicate<Binding> isWanted) {}
 

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.gaps.Archive.Entry;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.engine.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link BindingMap} whose entries can go to disk. When memory is short, they are moved
- * to an {@link Archive}. Asking for one brings back its whole page, so no visitor may do that.
+ * A {@link BindingMap} whose entries can go to disk. When memory is short, they are moved to an
+ * {@link Archive}. Asking for one brings back its whole page, so no visitor may do that.
  */
 public final class SpillingMap {
   /** Entries leave only once there are so many times the least batch, and at most so many. */
@@ -124,7 +124,9 @@ public final class SpillingMap {
       hand = hand + count <= near.size() ? hand : 0;
       List<Entry> entries = new ArrayList<>();
       near.forEach(
-          hand, hand + count, (binding, value, dueNs) -> entries.add(new Entry(binding, value, dueNs)));
+          hand,
+          hand + count,
+          (binding, value, dueNs) -> entries.add(new Entry(binding, value, dueNs)));
       hand += count;
       entries.sort(Comparator.comparingLong(Entry::dueNs));
       archive.add(entries);

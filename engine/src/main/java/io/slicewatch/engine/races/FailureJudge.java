@@ -57,8 +57,8 @@ final class FailureJudge {
     if (verdict.evidence().isEmpty() || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
       return commutation.hasObserversThatCompute() && mayHaveFrozenInTime(races, verdict);
     } else if (!(commutation.hasGuardsOnTimeOrVariables()
-            || commutation.hasObserversThatCompute()
-            || (commutation.hasWriters() && !partlyLate().isEmpty()))) {
+        || commutation.hasObserversThatCompute()
+        || (commutation.hasWriters() && !partlyLate().isEmpty()))) {
       return false;
     }
     Binding binding = Binding.of(races.rule(), verdict.binding());

@@ -212,9 +212,7 @@ final class Observers {
   private boolean failsInEveryOrder(Doubt before, List<SliceEvent> race, int observer) {
     Span span = race.stream().map(SliceEvent::span).reduce(Span::hull).orElseThrow();
     Outcome outcome =
-        before.untriedUntilNs() < span.firstNs()
-            ? orders.tryAll(before.scenarios(), race)
-            : null;
+        before.untriedUntilNs() < span.firstNs() ? orders.tryAll(before.scenarios(), race) : null;
     return outcome != null && (outcome.alwaysFailing() >>> observer & 1) != 0;
   }
 }

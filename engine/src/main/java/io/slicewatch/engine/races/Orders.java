@@ -144,8 +144,7 @@ final class Orders {
    * Collects what an event that comes by a time makes of some scenarios, and tells whether it
    * failed in all.
    */
-  private boolean take(
-      List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
+  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;

@@ -1,15 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.Iterator;
-import java.util.function.IntPredicate;
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
-import io.slicewatch.engine.MemoryBudget;
-import io.slicewatch.engine.memory.Slabs;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -18,6 +8,7 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
@@ -25,16 +16,25 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -347,7 +347,8 @@ public final class Races implements Lookahead, VerdictSink {
   public void applied() {
     whenApplied.run();
     whenApplied = () -> {};
-    boolean isNeeded = adjourned.values().stream().anyMatch(each -> each.slices.chains.equals(chains));
+    boolean isNeeded =
+        adjourned.values().stream().anyMatch(each -> each.slices.chains.equals(chains));
     for (int rule = judging.nextSetBit(0); rule >= 0; rule = judging.nextSetBit(rule + 1)) {
       if (engine.isInterrupted(rule)) {
         isNeeded |= Objects.requireNonNull(judges[rule]).reads(chains);

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import org.jspecify.annotations.Nullable;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the bindings of one rule that were picked for a stretch, one at a time. A parent may have

@@ -1,8 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.memory.Slabs;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
@@ -14,6 +11,9 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;

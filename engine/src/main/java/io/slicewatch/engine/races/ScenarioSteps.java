@@ -34,7 +34,6 @@ final class ScenarioSteps {
   final boolean hasRoughSums;
   final InstanceState fresh;
 
-
   /** How many steps have been taken. Work is counted and not timed, so a simulation repeats. */
   long work;
 
@@ -161,8 +160,7 @@ final class ScenarioSteps {
   boolean dependsOnClock(Scenario trace, SliceEvent event) {
     return !event.isLost()
         && (storesBadTime(event)
-            || (commutation.isSteeredByTime(event.trigger())
-                && event(trace, event).size() > 1));
+            || (commutation.isSteeredByTime(event.trigger()) && event(trace, event).size() > 1));
   }
 
   private boolean storesBadTime(SliceEvent event) {

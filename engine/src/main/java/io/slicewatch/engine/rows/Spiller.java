@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.races.Races;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

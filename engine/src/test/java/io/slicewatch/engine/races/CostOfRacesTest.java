@@ -1,13 +1,11 @@
 package io.slicewatch.engine.races;
 
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.SplittableRandom;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.MemoryBudget;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -17,6 +15,8 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 
 /** Races that break no rule must not take memory or time without bound. */
@@ -68,7 +68,8 @@ final class CostOfRacesTest {
     assertThat(run.keptBindings).isZero();
     assertThat(run.verdicts)
         .extracting(each -> each.binding().get("j") + " " + each.message() + " " + each.suspect())
-        .containsExactlyInAnyOrder("j7 unanswered true", "new unanswered false", "j1008 closed false");
+        .containsExactlyInAnyOrder(
+            "j7 unanswered true", "new unanswered false", "j1008 closed false");
   }
 
   @Test
@@ -78,15 +79,20 @@ final class CostOfRacesTest {
     List<Long> cutsNs = new ArrayList<>();
 
     RacingShards run =
-        shards(FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }", 60_000);
-    run.inTurns(1000, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
+        shards(
+            FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }",
+            60_000);
+    run.inTurns(
+            1000, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
         .whole();
 
     assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(1500)).hasSizeGreaterThan(10);
     assertThat(cutsNs.getLast()).isGreaterThan(at(50_000));
   }
 
-  /** After a race too large to try, the timer may fire at any moment, and so any number of times. */
+  /**
+   * After a race too large to try, the timer may fire at any moment, and so any number of times.
+   */
   @Test
   void aTimerThatStartsItselfDoesNotUseUpTheSearch() {
     for (int i = 0; i < 70; i++) {

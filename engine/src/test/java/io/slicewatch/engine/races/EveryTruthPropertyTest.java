@@ -1,12 +1,12 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.MemoryBudget;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;

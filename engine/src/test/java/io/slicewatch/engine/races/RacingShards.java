@@ -1,12 +1,10 @@
 package io.slicewatch.engine.races;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import io.slicewatch.engine.HeapColdStore;
-import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -26,8 +24,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs stamped events through a lane's log, inboxes and engines, as shards do. */
 final class RacingShards {

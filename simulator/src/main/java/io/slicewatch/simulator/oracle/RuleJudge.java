@@ -1,12 +1,12 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.rules.ast.Transition;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
