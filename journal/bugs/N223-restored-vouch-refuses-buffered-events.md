@@ -15,6 +15,7 @@ State: fixed
 
 **Dropped.** Going on from the restored frontier makes every gap of a forgotten or silent source late news, which brings back [N182](N182-restored-vouch-withdraws-true-violations.md).
 
-**Tests.** `RestoredNodeTest.whatASourceKeptDuringTheWaitIsAcceptedAndJudged` and `anEventThatCopiesHeldAndItsSourceSendsAgainIsAppliedOnce`.
+**Tests.** `RestoredNodeTest.whatASourceKeptDuringTheWaitIsAcceptedAndJudged`, which failed before. The first script passes. `anEventThatCopiesHeldAndItsSourceSendsAgainIsAppliedOnce` also passes
+when copies do not let go of lost events. Three other ways to lose the acknowledgement did no better, and the reason was not found. So that step rests on reading.
 
 **Cost.** A number in each subscription, and up to 3 s more after such a vouch. Lost events that a copy held and had not judged are no longer judged.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A node that gets the word before its logs start passes it to them, and the copies tell each other. If both have it, the log goes on after a [loss](N43-restored-shard.md), which for a lane is a gap.
 
-**Test.** `RestoredVerdictLogTest.aReaderGetsEveryLaterViolationWhenBothHoldersWereRestored`.
+**Test.** `RestoredVerdictLogTest.aReaderGetsEveryLaterViolationWhenBothHoldersWereRestored`, which failed before. The first script passes.
 
 **Cost.** A flag in one message.
 

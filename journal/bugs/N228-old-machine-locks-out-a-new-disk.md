@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** An unlisted folder does not oppose another at the same address. The controller lists the one that echoes its pulse, which is the one that the address leads to. The other then exits.
 
-**Test.** The last part of `UpAndNodeTest.aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops`.
+**Test.** The last part of `UpAndNodeTest.aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops`, which was not run without the fix. The first script passes.
 
 **Cost.** The two take each other's links until one is listed.

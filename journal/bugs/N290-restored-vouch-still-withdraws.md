@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** The gap for skipped numbers starts no earlier than the lane's last loss. And for a source that the restored lane was awaiting, posted events up to what the shards had judged are repeats, since the frontier could not have passed without them. That ends when the source promises a later time.
 
-**Tests.** `OwnTimesTest.recordsThatALogSendsAgainAfterARestoreAreRepeatsAndNotLate` and `numbersThatARestoreLostAreNoGapInWhatWasJudged`, which failed before.
+**Tests.** `OwnTimesTest.recordsThatALogSendsAgainAfterARestoreAreRepeatsAndNotLate` and `numbersThatARestoreLostAreNoGapInWhatWasJudged`, which failed before. The first script passes, with posts and with Kafka.
 
 **Cost.** None.
 
