@@ -92,13 +92,19 @@ class UpAndNodeTest {
             found -> found.toString().contains("\"after\""));
     assertThat(all).hasSize(3).containsAll(stored);
 
-    // For all that the cluster knows, this client has been trying since before the outage.
-    resumed.call("POST", "/v1/events", holdOnClosedAccount("delayed"));
+    // For all that the cluster knows, these clients have been trying for long, in either order.
+    resumed.call("POST", "/v1/events", Map.of("event", "close", "account", "late"));
+    resumed.call(
+        "POST",
+        "/v1/events",
+        Map.of("event", "hold", "account", "late", "hold", "delayed", "amount", 1));
     List<JsonNode> doubted =
         eventually(
-            () -> verdicts(resumed, "no_hold_on_closed_account"), found -> found.size() == 5);
+            () -> verdicts(resumed, "no_hold_on_closed_account"),
+            found -> found.stream().anyMatch(verdict -> verdict.toString().contains("\"late\"")));
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict))
+        .hasSizeGreaterThan(1)
         .allMatch(verdict -> verdict.at("/gaps/0/cause").asString().equals("delayed"));
   }
 
