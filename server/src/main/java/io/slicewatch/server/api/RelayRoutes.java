@@ -19,10 +19,14 @@ import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
 final class RelayRoutes {
+  private static final long NS_BETWEEN_LOOKS = 5_000_000;
+  private static final int MOST_LOOKS_AT_A_LEAP = 250;
+
   private static final long MAX_POSITION = Long.MAX_VALUE / 2;
   private static final long MAX_SPAN_NS = Duration.ofDays(365).toNanos();
   private static final int MAX_LOSSES = 1000;
@@ -46,7 +50,11 @@ final class RelayRoutes {
   }
 
   private Answer time() {
-    ClockReading now = clock().reading(0, clock().nowNs());
+    ClusterClock clock = clock();
+    for (int looks = 0; looks < MOST_LOOKS_AT_A_LEAP && clock.hasJustLeapt(); looks++) {
+      LockSupport.parkNanos(NS_BETWEEN_LOOKS);
+    }
+    ClockReading now = clock.reading(0, clock.nowNs());
     return cluster.withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())));
   }
 
