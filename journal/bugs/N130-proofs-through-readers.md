@@ -1,6 +1,6 @@
 # N130: a tag proved nothing through an event that only reads
 
-State: fixed
+State: partly fixed
 
 **Found by** models, with the simulator: seeds 63000155, 70000142, 81000064 and 81000111, or about one in 400.
 
@@ -37,5 +37,7 @@ earlier and with bounds of 300 ms, could not stand for it. It now has the bounds
 
 **Cost.** Each shard of a key that is cut inside receives and sorts all its tagged readers. A batch has one more flag.
 
-**What no design that spreads readers can know.** A shard that does not get an untagged reader cannot chain through it. That matters only if an unsigned tag names that very reader, since a signed one covers all its source's earlier events.
-The failure is then a suspect.
+**Left.** Two chains still give a suspect, by choice of design. No seed has shown either.
+
+- One through an untagged reader, which a shard may not get. It matters if an unsigned tag names that very reader, since a signed one covers all its source's earlier events. `ProofsTest.anUnsignedTagOfAnUntaggedReaderCoversWhatThatFollows` is the known bug, and `EveryOrder` does not demand it.
+- One through more than 16 links with no writer between them.

@@ -88,6 +88,16 @@ final class ProofsTest {
     assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(true, false);
   }
 
+  @Test
+  @KnownBug("N130")
+  void anUnsignedTagOfAnUntaggedReaderCoversWhatThatFollows() {
+    emit(TAG_NS, "guard", "lock", Tags.NONE);
+    emit(TAG_NS + 10, "guard", "open", Tags.NONE);
+    emit(TAG_NS + 20, "visitor", "open", TAG_NS + 10);
+
+    assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
+  }
+
   private void emit(long timeNs, String source, String type, long tagNs) {
     TraceEvent event = TraceEvent.of(type, source, timeNs, Map.of("k", "k1"));
     events.add(new Stamped(event, 5 * MS, 5 * MS, tagNs));

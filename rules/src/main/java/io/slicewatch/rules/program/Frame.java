@@ -130,11 +130,19 @@ public final class Frame {
 
   /** Does the same, given the first of the lines. */
   public @Nullable Line step(@Nullable Line first) {
+    return follow(choose(first));
+  }
+
+  private @Nullable Line choose(@Nullable Line first) {
     overflowed = false;
     Line line = first;
     while (line != null && line.guard != null && line.guard.number(this) == 0 && !overflowed) {
       line = line.next;
     }
+    return line;
+  }
+
+  private @Nullable Line follow(@Nullable Line line) {
     if (line != null && !overflowed) {
       if (line.isSimple() && line.onlyNumber != null) {
         numbers[line.onlyVariable] = line.onlyNumber.number(this);
@@ -146,14 +154,17 @@ public final class Frame {
     return overflowed ? null : line;
   }
 
-  /** Takes a step as if the clock had read so much more, under the text of its stamped time. */
+  /**
+   * Takes a step whose guards find that the clock reads so much more, under the text of its stamped
+   * time. That is also the time that it stores, and counts a deadline from.
+   */
   public @Nullable Line stepShifted(Line[] lines, long byNs) {
     shiftNs = byNs;
     timeNs += byNs;
-    Line line = step(lines);
+    Line line = choose(lines.length == 0 ? null : lines[0]);
     timeNs -= byNs;
     shiftNs = 0;
-    return line;
+    return follow(line);
   }
 
   /**
