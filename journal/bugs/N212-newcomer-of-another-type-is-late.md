@@ -1,6 +1,6 @@
 # N212: a node's pause still made new Python sources late, if their parent declared other types
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tried to break the [fix of N112](N112-newcomer-late-in-its-own-lane.md).
 
@@ -18,6 +18,7 @@ State: fixed
 
 **Test.** `RelayCallsTest.aSmallCallDoesNotWaitOutAPausedNode`. The tester's script passed three runs of four. In the other, on a machine with a load of nearly 60 on 32 cores, one job of five was still late.
 
-**Limit.** An agent that reaches no node for half a second cannot speak for a new source, which is then one that the cluster has never heard of.
+**Left.** It is still a race. An agent that takes over 0.3 s to tell of a new source, as on an overloaded host, may be too late, though it is not cut off. `OwnTimesTest.aChildOfAnotherTypeIsNotLateWhileItsParentWaitsForIt` is expected to fail.
+A lane could hold every type of a host whose agent says that it is waiting for a newcomer. That was not built.
 
 **Cost.** While commits are slow, a source's first batch is sent up to three times, on new connections.

@@ -8,10 +8,9 @@ State: fixed
 
 **Cause.** Whenever a record's keys could not be saved, its own time was thrown away too. Nothing else asks a timestamp to be near the event's time.
 
-**Fix.** The gap is at the record's own time, if that can be read. Otherwise the timestamp is a guess. If the partition has already promised past it, or it is still to come, the time from the last promise until now is a gap as well.
+**Fix.** The gap is at the record's own time, if that can be read. Otherwise the timestamp is a guess. The time from the last promise until now is then a gap as well, unless the good records of its batch all happened at their timestamps, and the lane finds that this one could have too.
+I first trusted any timestamp that could be right, and a reviewing model objected. To trust none would make one bad record blind a whole backlog.
 
 **Tests.** `RelayedEventsTest.aBadRecordIsAGapAtItsOwnTimeIfThatCanBeRead` and `OwnTimesTest.anUnreadRecordWhoseTimestampCannotBeRightIsAGapSinceTheLastPromise`.
 
-**Limit.** A record with no readable time is believed to be at a timestamp that could be right, as a good record without a time is.
-
-**Cost.** Such a record that truly is late makes a second gap.
+**Cost.** A bad record with no readable time often makes two gaps, which overlap.

@@ -8,4 +8,4 @@ State: fixed
 
 **Fix.** It exits with 3 once the node has not been draining for 5 s. It waits that long because the node that it asks may not have heard of the drain yet.
 
-**Test.** `UpAndNodeTest.aDrainThatIsCancelledEndsItsCommand`. It shows nothing in a run whose drain ends before the cancel. **Cost.** None.
+**Test.** `UpAndNodeTest.aDrainThatIsCancelledEndsItsCommand`. It is skipped in a run whose drain ends before the cancel. **Cost.** None.

@@ -5,6 +5,7 @@ import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.lane.PostDesk;
 import java.io.BufferedReader;
@@ -219,7 +220,8 @@ class UpAndNodeTest {
     client.call("POST", "/v1/nodes/drain", Map.of("node", 2, "cancel", true));
 
     int exit = drain.waitFor();
-    assertThat(exit).isEqualTo(client.status().path("nodes").size() == 3 ? 3 : 0);
+    assumeTrue(client.status().path("nodes").size() == 3, "the drain ended before the cancel");
+    assertThat(exit).isEqualTo(CommandFailure.UNFINISHED);
   }
 
   @Test

@@ -106,8 +106,9 @@ final class Relays {
     }
     long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + Protocol.MAX_AHEAD_NS);
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
-    long fromNs =
-        isOld || untilNs <= promisedNs ? loss.fromNs() : Math.max(loss.fromNs(), promisedNs + 1);
+    // A repeat of a loss that starts at the last promise may come when that has passed its end.
+    boolean isLate = untilNs <= promisedNs && loss.fromNs() > 0;
+    long fromNs = isOld || isLate ? loss.fromNs() : Math.max(loss.fromNs(), promisedNs + 1);
     List<String> types = loss.types().isEmpty() ? source.declarations.names : loss.types();
     if (!types.isEmpty()) {
       intake.stretch(source, types, Math.clamp(fromNs, 1, untilNs), untilNs, loss.reason());

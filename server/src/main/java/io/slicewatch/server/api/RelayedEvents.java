@@ -46,6 +46,10 @@ final class RelayedEvents {
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
   private final int[] schemaByType;
   private long backlogNs = Long.MAX_VALUE;
+
+  // Whether some good records' events happened at their timestamps, and whether some did not.
+  private boolean hasTrueStamp;
+  private boolean hasFalseStamp;
   private int valuesEnd;
   private int ignored;
   private int malformed;
@@ -119,6 +123,10 @@ final class RelayedEvents {
     }
     int type = events.type(event);
     long timeNs = events.timeNs(event) == Events.ABSENT ? entry.timeNs() : events.timeNs(event);
+    long ageNs = entry.timeNs() - timeNs;
+    boolean isStamped = ageNs >= -errorNs && ageNs <= log.delayNs() + errorNs;
+    hasTrueStamp |= isStamped;
+    hasFalseStamp |= !isStamped;
     if (type == Events.UNDECLARED) {
       ignore();
       return timeNs;
@@ -188,6 +196,9 @@ final class RelayedEvents {
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 
     List<Post.Loss> losses = unread.losses();
+    if (hasFalseStamp || !hasTrueStamp) {
+      losses.addAll(unread.guessesSinceThePromise());
+    }
     for (RelayBatch.Loss loss : header.losses()) {
       Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
       losses.add(new Post.Loss(reason, List.of(), loss.fromNs(), loss.untilNs()));

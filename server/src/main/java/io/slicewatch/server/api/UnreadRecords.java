@@ -45,6 +45,15 @@ final class UnreadRecords {
     lastByTypes.put(types, new Post.Loss(Gap.Reason.MALFORMED, types, fromNs, untilNs, isGuess));
   }
 
+  /** Where the records whose times are guesses lie, if those guesses are worth nothing. */
+  List<Post.Loss> guessesSinceThePromise() {
+    return losses().stream()
+        .filter(Post.Loss::isGuess)
+        .map(loss -> new Post.Loss(loss.reason(), loss.types(), 0, Long.MAX_VALUE))
+        .distinct()
+        .toList();
+  }
+
   /** A new list of the stretches. */
   List<Post.Loss> losses() {
     List<Post.Loss> losses = new ArrayList<>(ended);

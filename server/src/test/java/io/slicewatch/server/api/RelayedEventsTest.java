@@ -63,7 +63,18 @@ class RelayedEventsTest {
     assertThat(relayOf(post).losses())
         .singleElement()
         .matches(loss -> loss.fromNs() <= at(30) && at(30) <= loss.untilNs() && !loss.isGuess());
-    assertThat(relayOf(read(List.of(), List.of(bad(10)))).losses()).allMatch(Post.Loss::isGuess);
+  }
+
+  @Test
+  void andOtherwiseSinceTheLastPromiseUnlessOtherRecordsShowThatTimestampsAreRight() {
+    String json = "{\"event\":\"New\",\"id\":\"a\",\"time\":\"%s\"}".formatted(Words.time(at(30)));
+    RelayBatch.Entry misstamped = new RelayBatch.Entry(at(10), json.getBytes(UTF_8));
+
+    for (List<RelayBatch.Entry> records :
+        List.of(List.of(bad(10)), List.of(bad(10), record("New", 10), misstamped))) {
+      assertThat(relayOf(read(List.of(), records)).losses())
+          .anyMatch(loss -> loss.fromNs() == 0 && loss.untilNs() > at(30));
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -480,6 +481,22 @@ class OwnTimesTest {
             notice instanceof GapNotice.Stretch stretch
                 && stretch.gap().fromNs() <= promisedNs + 1
                 && stretch.untilNs() >= happenedNs);
+  }
+
+  /** An agent holds back a parent's promise, but takes a second to tell of its child. */
+  @Test
+  @KnownBug("N212")
+  void aChildOfAnotherTypeIsNotLateWhileItsParentWaitsForIt() {
+    long forkedNs = rig.nowNs();
+    promise(forkedNs, false);
+    rig.run(1000);
+
+    send(
+        new Posted(RULES)
+            .line("child", "login", "a", forkedNs + MS, Post.ABSENT, false)
+            .as(Post.Numbering.CLIENT, 2, 0, new Post.OwnTimes(0, forkedNs, false)));
+
+    assertThat(((Post.Taken) rig.answers().getLast()).refused()).isEmpty();
   }
 
   private void promiseAt(long sequence, long promiseNs) {
