@@ -8,4 +8,4 @@ State: fixed
 
 **Cause.** An attempt to fix [V5](V5-unsigned-tags.md) signed the first tag after each lift. Each signature adds some 33 µs, and I had limited that for each source, though the lifts of a chain add up. Past the limit, tags proved nothing.
 
-**Fix.** The attempt was undone. **Test.** `TimeTest.aRingOfFastHandOffsStaysNearTheClockAndKeepsItsProofs`. **Cost.** V5's first case is open again.
+**Fix.** The attempt was undone, and the tester's script passes. **Test.** `TimeTest.aRingOfFastHandOffsStaysNearTheClockAndKeepsItsProofs`. **Cost.** V5's first case is open again.

@@ -29,7 +29,7 @@ A node that boots with a wall clock over 2 s ahead gets the time up to 2 s later
 
 Letting such a node object after it had the time, as a witnessed one does, was the first idea. But a node gets the time within milliseconds, before any emitter has found it, so running emitters could never have prevented the gap.
 
-**Left.** Such a pause of under 2 s, which no design can know.
+**Left.** Such a pause of under 2 s, which no design can know. It can give a false violation. A model that had not written the argument below checked it.
 
 ## Why no design can know
 

@@ -1,6 +1,6 @@
 # V13: timers forgot the error of cluster time
 
-State: fixed
+State: partly fixed
 
 **Found by** models that reviewed what the docs admit, and checked the promises on real processes: 95 and 142 false violations in two runs.
 
@@ -38,4 +38,8 @@ To move cluster time by 500 ms is to put 500 ms of error into every timer that r
 | Widen bounds by all that the longest timer needs | Every hand-off within a second would race, for days |
 | Make the lean a gap | It would doubt every timer for hours, to mend a date |
 
-**Left.** Nothing that the cluster can know. If most nodes' monotonic clocks run fast, every duration is short by as much. A restart of every machine makes no gap where there is no uptime to show it, which is on systems other than Linux, or during an upgrade, whose file `clock` is an earlier release's.
+**Left.** A restart of every machine makes no gap during an upgrade, whose file `clock` is an earlier release's. If the wall clocks were set meanwhile and no emitter ran, timers are wrong.
+`ClockHolesTest.andTheNodesAreUpgradedMeanwhile` shows it, and is expected to fail. That file does name its boot, so the gap could be logged. But every folder of an earlier release that is opened after a reboot, or on another machine, would then have one.
+The same hole is on systems with no uptime, for which the product is not built.
+
+If most nodes' monotonic clocks run fast, every duration is short by as much, which no design can know.

@@ -22,11 +22,12 @@ They also missed a time daemon's slew of over 1,250 parts in a million, which mo
 | One way, and small enough to pass for drift over a long cut | Whatever two readings prove the offset to have moved by may have come at any time between them, at up to a tenth of the time | `ErrorBoundTest.aQuickSlewDuringACutIsWithinTheBounds` |
 | Undone before the next reading | The clock is compared with `CLOCK_MONOTONIC_RAW` several times a second, and the excess widens the bounds between those readings (`Slews`, `UnslewedClock`) | `ClockHolesTest.anEmittersMonotonicClockIsSlewedWhileItIsCutOff` |
 
-That costs the agent a thread. The simulator's emitters all have the unslewed clock. I did not slew a real kernel's clock, which would have moved it for every process on the machine.
+That costs the agent a thread. The simulator's emitters have the unslewed clock, unless a test hides it. I did not slew a real kernel's clock, which would have moved it for every process on the machine.
 
 My first version let any proven slew take an event back behind its source's promise. Plain drift then did that too, so only a slew that was seen does.
 
 **Left.** A Java emitter reads the unslewed clock only on Java 22 and later, with native access enabled. Without that it misses a slew that is undone before the next reading, and a forward one in the 1.5 s after its last reading, for which it has made promises.
+`ClockHolesTest.andItCannotReadAnUnslewedOne` shows it, and is expected to fail.
 The agent, which serves Python and Node, misses a slew while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
 
 ## Why no design can know

@@ -21,4 +21,5 @@ Such a gap now starts after its source's promise, if the guess came after that (
 
 **Cost.** A new kind of notice, which is 8 bytes longer.
 
-**Left.** Nothing known. The run with the agent and its partitions was never repeated.
+**Left.** Nothing known. The run with the agent and its partitions was repeated twice, on a busy machine. Neither had a `clock` gap or a withdrawal, but neither passed.
+One had two timeouts that were missed by 200 ms and were only a race's suspects, just after 30 s of faults. In the other the shards were still 8 s behind after 90 s. I traced neither. See also [N208](N208-short-suspension-withdraws.md).

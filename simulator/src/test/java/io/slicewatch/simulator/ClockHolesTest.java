@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.runtime.Uptime;
+import io.slicewatch.cluster.map.StoredRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -161,12 +163,28 @@ class ClockHolesTest {
   @ParameterizedTest
   @ValueSource(ints = {900, 60_000})
   void wallClocksAreSetWhileEveryMachineRestartsAndNoEmitterRuns(int aheadMs) {
+    setWallClocksInAPowerCut(aheadMs, _ -> {});
+  }
+
+  @Test
+  @KnownBug("V13")
+  void andTheNodesAreUpgradedMeanwhile() {
+    record Released(long clusterNs, long aheadOfWallNs, Uptime uptime) {}
+    setWallClocksInAPowerCut(900, host -> {
+      Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
+      files.put("clock", StoredRecords.frame(StoredRecords.read(files.get("clock"), Released.class).getFirst()));
+      host.disk().restore(new FakeDisk.Image(files));
+    });
+  }
+
+  private void setWallClocksInAPowerCut(int aheadMs, Consumer<Host> whileDown) {
     Application before = connect("order");
     long dueNs = order(before);
     before.close();
     run(2000);
     before.kill();
     cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(whileDown);
     setWallClocks(aheadMs);
     run(5000);
     cluster.hosts().forEach(cluster::boot);
@@ -320,8 +338,20 @@ class ClockHolesTest {
 
   @Test
   void anEmittersMonotonicClockIsSlewedWhileItIsCutOff() {
+    slewWhileCutOff(connect("lock"), connect("open"));
+  }
+
+  @Test
+  @KnownBug("V16")
+  void andItCannotReadAnUnslewedOne() {
     Application guard = connect("lock");
     Application visitor = connect("open");
+    visitor.host().hideUnslewedClock();
+    run(3000);
+    slewWhileCutOff(guard, visitor);
+  }
+
+  private void slewWhileCutOff(Application guard, Application visitor) {
     world.network().isolate(visitor.host().id());
     visitor.host().setDrift(83_333);
     run(1000);

@@ -105,7 +105,7 @@ public final class EmitterHost implements Platform {
 
   @Override
   public long unslewedNs() {
-    return host.awakeNs();
+    return host.unslewedNs();
   }
 
   @Override

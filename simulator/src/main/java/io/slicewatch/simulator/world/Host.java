@@ -40,6 +40,7 @@ public final class Host {
   private long life;
   private boolean running = true;
   private boolean paused;
+  private boolean hidesUnslewedClock;
 
   Host(World world, int id, String endpoint) {
     this.world = world;
@@ -79,6 +80,15 @@ public final class Host {
     long beforeNs = monotonicNs();
     driftPpm = partsPerMillion;
     monotonicOriginNs += beforeNs - monotonicNs();
+  }
+
+  /** Leaves its emitters only the monotonic clock, as a JVM without native access does. */
+  public void hideUnslewedClock() {
+    hidesUnslewedClock = true;
+  }
+
+  long unslewedNs() {
+    return hidesUnslewedClock ? monotonicNs() : awakeNs();
   }
 
   /** Makes the monotonic clock jump ahead. Timers keep to true time. */
@@ -129,7 +139,7 @@ public final class Host {
     }
   }
 
-  long awakeNs() {
+  private long awakeNs() {
     return (suspendedAtNs == AWAKE ? world.elapsedNs() : suspendedAtNs) - sleptNs;
   }
 
