@@ -75,7 +75,7 @@ public final class RowEngine implements Engine {
     this.inspector = new Inspector(store, sources);
     this.verdicts = new VerdictQueue(sink);
     this.caveats = new Caveats(this, verdicts);
-    this.races = new Races(this, caveats);
+    this.races = new Races(this, store.slabs, store.pages, caveats);
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
     Stepper stepper =
@@ -148,6 +148,7 @@ public final class RowEngine implements Engine {
   @Override
   public void startTurn(int steps, IntPredicate rules) {
     interruptions.startTurn(steps, rules);
+    races.startTurn(steps, rules);
   }
 
   @Override
@@ -419,7 +420,7 @@ public final class RowEngine implements Engine {
   @Override
   public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
     store.pages.useStore(coldStore);
-    spiller.join(budget);
+    spiller.join(budget, races);
   }
 
   @Override
@@ -515,9 +516,9 @@ public final class RowEngine implements Engine {
     if (open) {
       open = false;
       spiller.leave();
+      races.close();
       store.close();
       watchers.hooks.close();
-      races.close();
       verdicts.close();
     }
   }
