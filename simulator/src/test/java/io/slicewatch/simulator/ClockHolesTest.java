@@ -1,12 +1,12 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.runtime.Uptime;
-import io.slicewatch.cluster.map.StoredRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.StoredRecords;
+import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -170,11 +170,16 @@ class ClockHolesTest {
   @KnownBug("V13")
   void andTheNodesAreUpgradedMeanwhile() {
     record Released(long clusterNs, long aheadOfWallNs, Uptime uptime) {}
-    setWallClocksInAPowerCut(900, host -> {
-      Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
-      files.put("clock", StoredRecords.frame(StoredRecords.read(files.get("clock"), Released.class).getFirst()));
-      host.disk().restore(new FakeDisk.Image(files));
-    });
+    setWallClocksInAPowerCut(
+        900,
+        host -> {
+          Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
+          files.put(
+              "clock",
+              StoredRecords.frame(
+                  StoredRecords.read(files.get("clock"), Released.class).getFirst()));
+          host.disk().restore(new FakeDisk.Image(files));
+        });
   }
 
   private void setWallClocksInAPowerCut(int aheadMs, Consumer<Host> whileDown) {
