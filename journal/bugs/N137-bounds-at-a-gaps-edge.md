@@ -1,6 +1,6 @@
 # N137: error bounds let gaps spare steps that they could not have touched
 
-State: fixed
+State: partly fixed
 
 **Found by** models: one read the fix of [V4](V4-races-at-the-edges-of-gaps.md), and one ran the simulator's seed 910192.
 
@@ -18,4 +18,5 @@ event is after all of those even at its earliest, its own bound counts only agai
 
 The first form of this read the steps of a row that had overflowed, which has none, and threw. The new property test of late events found that, and `LateFailuresTest.aLateEventMayMeetAnInstanceThatOverflowedInAGap` shows it.
 
-A rule with parent instances, or one that reads the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.
+**Left.** A rule with parent instances, or one that reads the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.
+That errs only towards doubt. `GapsInRacesTest.norInARuleThatReadsTheTime` is the known bug.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The record was removed. It had also made such a rule three to six times slower, and threw after an edit that adds states. A bound for the whole node would have made one rule's verdicts depend on another's load.
 
-**Test.** The script that showed it. `GapScenariosTest.nothingIsLeftOnceEverythingHasTimedOut` and the edits' property tests cover what is kept.
+**Test.** `GapScenariosTest.healthyRoundsKeepNothing`, which fails with the record.
 
 **Cost.** V18's remainder is back.

@@ -11,7 +11,7 @@ State: partly fixed
 | After any fault of a node's clock, a lost event's gap could lie anywhere earlier, and its slice could have false violations | Both exemptions are gone |
 | A wrong clock excused a gap from the start of the run | It reaches back by that clock's error |
 | One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
-| A step could be both the scout's violation and a suspect | No seed is excused from `SCOUT_AGREES`, but that was redefined. It fails only if the suspect is stored after the violation, and so allows what is left of [V23](V23-violation-or-suspect-by-chance.md) |
+| A step could be both the scout's violation and a suspect | `SCOUT_AGREES` fails if any copy publishes both. The seeds that `seeds.csv` excuses from it show what is left of [V23](V23-violation-or-suspect-by-chance.md) |
 | Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
 | `RacesPropertyTest` gave all events one bound in rules that store times | Gone. `StoredTimes` has made it needless, and 2,500 seeds pass without it |
 | Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |

@@ -30,3 +30,5 @@ for every instance that there ever was, and no bounded memory holds it. For rece
 | Call both doors suspects | It is the safest for the guilty one, since default destinations hear no plain notice. But nearly all late events would be suspects, which is N61 |
 
 No answer is false: both doors are `inconclusive`. For recent ends this is a choice of costs, and not a proof that no fix exists.
+
+A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.

@@ -29,3 +29,5 @@ Logging each delayed event as a late one as well was dropped on paper: an event 
 
 **Left.** The filter wrongly has one key in 70 at 100,000 keys, and most at a million, which is 60,000 new keys a second. Those failures stay suspects, which is this bug at a higher rate. Two delays with different keys need different verdicts for some key, so n keys take
 n bits at the least, in every shard, and n has no limit. A larger filter would only move the rate. Erring towards a suspect is the safe side. `GapScenariosTest.aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact` gets 24 violations of 100, and is expected to fail. The smaller cases pin their counts. `status` still lists the gap, which does still bear on the posted keys.
+
+A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.

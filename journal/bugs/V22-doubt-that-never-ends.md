@@ -26,3 +26,4 @@ has had one for a timeout. One entry for the whole family would have been smalle
 The two tests of rounding were seen to fail without their fix.
 
 **Left.** These stay in doubt until a dismissal, which errs only towards suspects: a binding with a dropped event, a gap from before the upgrade, a rule in which parents have instances, and one whose events lack keys in two different ways.
+`DoubtLifetimeTest.andIfTheParentHasAnInstance` is the known bug.

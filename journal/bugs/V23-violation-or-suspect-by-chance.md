@@ -47,8 +47,8 @@ Three tests had put only `hold` in a `delayed` gap, and demanded suspects of fai
 
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
-- The overdue source turns out to have a `clock` gap, and an event of it races with a step of that very binding. Seed 61000244 shows it.
-- It has a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not.
+- The overdue source turns out to have a `clock` gap, and an event of it races with a step of that very binding. Seed 61000244 showed it.
+- It has a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
-Seed 93003278 has a `clock` gap and a timeout, and was not traced.
+Seed 93003278 has a `clock` gap and a timeout, and 92002122 a `clock` gap and an event. Neither was traced.

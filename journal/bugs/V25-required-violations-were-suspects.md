@@ -36,3 +36,5 @@ The first kind reported a timeout twice after an edit, which is [N172](N172-time
   least, and the doubt lasts for ever there. So no bounded memory is exact, and a filter that errs would give false violations. The record is kept for 60 s, and a suspect is the safe answer after that.
 - A gap that only hastens in a rule with parents. The proof follows two runs of one instance, and would have to follow a chain of them. It was not tried.
 - An order that is proved only through an observer.
+
+A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.

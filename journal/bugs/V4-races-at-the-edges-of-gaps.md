@@ -77,4 +77,9 @@ true traces. The first 320,000 cases had 26 false ones, in runs between which so
 
 **Left.** The cases of races alone in `docs/semantics.md`, such as stored times with bounds under 4 ms. A search of race orders showed that once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.
 
-The last three finds were fixed, and the rate suggests a few more kinds in a million such cases. One is known from reading: a dropped event that races only through an event of its own type, with which it commutes.
+The last three finds were fixed. A last 60,000 cases found two more false violations, for which there was no time:
+
+- Two events race whose order matters only with a hidden event between them, and the gap bears on nothing until the first has opened the instance. `CoincidencesTest.aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt` is the known bug.
+- A child's timeout in a rule with parents, after a gap and a dropped event of the parent. It was not traced.
+
+A third is known from reading: a dropped event that races only through an event of its own type, with which it commutes.

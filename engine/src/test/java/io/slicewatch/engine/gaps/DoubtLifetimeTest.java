@@ -216,6 +216,16 @@ class DoubtLifetimeTest {
     assertThat(failures(LEASED)).containsExactly("suspect 185");
   }
 
+  @Test
+  @KnownBug("V22")
+  void andIfTheParentHasAnInstance() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(MONTH, "write");
+
+    assertThat(failures(LEASED.replace("start { on", "start { on beat -> held  on")))
+        .containsExactly("violation " + MONTH);
+  }
+
   /** Only a hidden lease has run out by the second grant, which the beats then keep alive. */
   @Test
   void butNotWhereThatTakesOverFromItsOwnEvents() {

@@ -487,6 +487,29 @@ class GapScenariosTest extends Scenarios {
     assertThat(verdicts("few").getLast()).isEqualTo("u 99 fail_ more than 2 times in 10s");
   }
 
+  /** The scout reports this while the source of holds is overdue. */
+  @Test
+  @KnownBug("V23")
+  void aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile() {
+    Gap gap = new Gap(GAP, "auth-2", List.of("hold"), at(5), Gap.Reason.CLOCK);
+    trace.notice(new Stretch(at(5), gap, at(20)));
+    trace.hold(10, "a", "h").capture(12, "h", 1).release(14, "h");
+
+    assertThat(verdicts(SETTLED)).contains("h 14 released after capture");
+  }
+
+  @Test
+  void healthyRoundsKeepNothing() {
+    for (int i = 0; i < 100; i++) {
+      trace.close(1, "a" + i).reopen(2, "a" + i);
+    }
+    Fleet fleet = Fleet.plain(program);
+
+    fleet.run(trace.inputs(), at(3));
+
+    assertThat(fleet.doubtBytesAtEnd()).isZero();
+  }
+
   @Test
   void nothingIsLeftOnceEverythingHasTimedOut() {
     retire(5, 50, "capture");

@@ -100,6 +100,16 @@ class CoincidencesTest extends StampedScenarios {
         2690);
   }
 
+  /** Only a, the gap's b, and c in that order spare it. Without the b, c is ignored either way. */
+  @Test
+  @KnownBug("V4")
+  void aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt() {
+    assertInDoubt(
+        "s0 { on a -> s2 } s1 { on c -> s3  on u FAIL } s2 { on b -> s1  on u FAIL } s3 { }",
+        "gap b 4877 4888; c 4960 1; a 5266 400; u 5863 0",
+        5863);
+  }
+
   /**
    * Each input is {@code [lost] TYPE MS BOUND}, {@code late TYPE MS PLACE}, or {@code gap} or
    * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key.

@@ -91,6 +91,28 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  @KnownBug("N137")
+  void norInARuleThatReadsTheTime() {
+    emit(500, 1, "guard", "lock");
+    gap("unlock", 1000, 2000);
+    emit(2500, 1, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+    lifted(900);
+
+    assertThat(
+            failures(
+                """
+                event lock(k: key) event unlock(k: key) event open(k: key)
+                rule r per k {
+                  var since: int = 0
+                  state start  { on lock set since = time -> locked }
+                  state locked { on open fail "open"  on unlock -> done }
+                }
+                """))
+        .containsExactly("violation 5000");
+  }
+
+  @Test
   void thatBindingsFailureIsAViolationWithNoLift() {
     emit(500, 1, "guard", "lock");
     gap("unlock", 1000, 2000);
