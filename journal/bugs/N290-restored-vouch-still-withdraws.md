@@ -8,11 +8,14 @@ State: fixed
 
 **Causes.** Sources that post kept the snapshot's position. A client's next post seemed to skip numbers, and that gap started at the snapshot. Kafka's records since the snapshot were read again, and were late.
 
-**Fix.** The gap for skipped numbers starts no earlier than the lane's last loss. And for a source that the restored lane was awaiting, posted events up to what the shards had judged are repeats, since the frontier could not have passed without them. That ends when the source promises a later time.
+**Fix.** The gap for skipped numbers starts no earlier than the lane's last loss. And for a source that the restored lane was awaiting, posted events up to what the shards had judged are refused as late, but are not logged as drops. Each rule has either judged them, or has them in a gap already: that of the loss, which starts at its own cut, or that of the source's silence.
+That ends when the source promises a later time.
 
-**Tests.** `OwnTimesTest.recordsThatALogSendsAgainAfterARestoreAreRepeatsAndNotLate` and `numbersThatARestoreLostAreNoGapInWhatWasJudged`, which failed before. The first script passes, with posts and with Kafka.
+The first draft acknowledged them as repeats. A model that reviewed it showed that a source which was behind at the loss then lost new records without a word.
 
-**Cost.** None.
+**Tests.** `OwnTimesTest.recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews` and `numbersThatARestoreLostAreNoGapInWhatWasJudged`, which failed before. The first script passes, with posts and with Kafka.
+
+**Cost.** Records of a source that was behind at the loss are refused, up to what any rule had judged.
 
 **Left.** Only what no design can know: a client that truly skipped numbers before the loss, or a record that is truly late in that stretch, looks the same, and withdraws nothing. The mark for repeats lasts for one term as primary. If the lane fails over while
 Kafka is still being read again, the rest is late, which is the safe side.

@@ -21,6 +21,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,12 +183,16 @@ final class Requests {
       return refuse("node " + node + " is not running. Vouch for the node that has restarted");
     }
 
+    List<Integer> missing =
+        before.logs().stream()
+            .flatMap(log -> log.nodes().stream())
+            .distinct()
+            .filter(other -> !liveness.heardLately(other))
+            .toList();
+    Voucher voucher = new Voucher(node, member.bootId(), vouch.restored(), missing);
     ClusterMap map = before;
     for (LogChain log : before.logs()) {
-      boolean alone =
-          log.open().holders().stream().anyMatch(h -> h != node && !liveness.heardLately(h));
-      if (alone || vouch.restored()) {
-        Voucher voucher = new Voucher(node, member.bootId(), vouch.restored(), alone);
+      if (vouch.restored() || !Collections.disjoint(log.open().holders(), missing)) {
         map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), voucher).applyTo(log));
       }
     }

@@ -163,7 +163,7 @@ final class Intake {
                   && timeNs <= frontier.ofType(declared.names.get(schema)));
       boolean isEvent = cursor.kind() == EventCursor.Kind.EVENT;
       if (late && timeNs <= source.judgedUntilNs && source.ref() == LaneSource.PASSING) {
-        skip(source, frame, sequence, false, refusals);
+        skip(source, frame, sequence, isEvent, refusals);
       } else if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
         skip(source, frame, sequence, isEvent, refusals);
       } else if (!isEvent && source.info.ownTimes() && cursor.reason() == DropReason.FUTURE) {
@@ -227,7 +227,7 @@ final class Intake {
         late ? Gap.Reason.LATE : Gap.Reason.OVERFLOW);
   }
 
-  /** Passes over a record that a mass loss stands for, or that shards have had. */
+  /** Passes over a record that a mass loss stands for, or the gap of a lane's loss. */
   private void skip(
       Source source, DataFrame frame, long sequence, boolean isEvent, Refusals refusals) {
     if (skipped++ == 0) {

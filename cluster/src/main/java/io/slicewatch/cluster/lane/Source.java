@@ -70,8 +70,8 @@ final class Source {
   boolean isBackWithoutNews;
 
   /**
-   * If the lane has lost its end while it awaited this source: how far shards had judged. They
-   * could only with all of its events, so what it sends from before then is a repeat.
+   * If the lane has lost its end while it awaited this source: how far shards had judged. What it
+   * sends from before then was judged, or lies in a gap already, so it is refused and is no news.
    */
   long judgedUntilNs;
 

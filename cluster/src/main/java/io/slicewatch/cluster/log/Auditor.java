@@ -7,12 +7,14 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.Voucher;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +47,8 @@ final class Auditor {
     /** Whether this is the first look at a segment that an earlier process held. */
     boolean isInherited;
 
-    /** Whether an operator has said that what no running node can give is lost. */
-    boolean mayGiveUp;
+    /** If an operator has called this disk restored: the nodes that were missing then. */
+    @Nullable List<Integer> givenUp;
   }
 
   private final LogSite site;
@@ -108,7 +110,12 @@ final class Auditor {
     covered.stream().filter(epoch -> !mine.contains(epoch)).forEach(site.folder()::delete);
     covered.retainAll(mine);
     ranges.keySet().retainAll(mine);
-    ranges.values().forEach(range -> range.mayGiveUp |= range.isInherited && site.isRestored());
+    Voucher word = site.voucher();
+    if (word != null && word.restored()) {
+      ranges.values().stream()
+          .filter(range -> range.isInherited)
+          .forEach(range -> range.givenUp = word.missing());
+    }
   }
 
   void unreadable(long epoch, long offset) {
@@ -198,7 +205,7 @@ final class Auditor {
     boolean stillWanted =
         range.equals(ranges.get(segment.epoch())) && offset >= site.chain().trimOffset();
     if (entries.isEmpty() || !stillWanted) {
-      if (stillWanted && range.mayGiveUp && reader.heardAllOf(segment)) {
+      if (stillWanted && range.givenUp != null && reader.heardAllOf(segment, range.givenUp)) {
         site.request(
             new LogCommand.GiveUp(site.chain().id(), segment.epoch(), offset, site.nowNs()));
       }

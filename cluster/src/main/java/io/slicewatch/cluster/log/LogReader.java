@@ -83,9 +83,13 @@ final class LogReader {
         holders, request -> new Fetch(request, segment.epoch(), offset, end, maxBytes), done);
   }
 
-  /** Whether a fetch that gave nothing was answered by every other holder that is up. */
-  boolean heardAllOf(Segment segment) {
-    return silent.stream().noneMatch(node -> segment.involves(node) && site.isUp(node));
+  /**
+   * Whether a fetch that gave nothing was answered by every other holder, but some that are down.
+   */
+  boolean heardAllOf(Segment segment, List<Integer> excused) {
+    return silent.stream()
+        .filter(segment::involves)
+        .allMatch(node -> excused.contains(node) && !site.isUp(node));
   }
 
   void serve(int node, Fetch fetch) {

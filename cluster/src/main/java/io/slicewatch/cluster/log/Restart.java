@@ -68,7 +68,7 @@ final class Restart {
       return new Remains(remains.head(), remains.tail(), isRestored && isPeerRestored);
     }
     Voucher voucher = site.voucher();
-    if (voucher == null || !voucher.alone() || !missesPeer()) {
+    if (voucher == null || !voucher.missing().contains(site.peer()) || !missesPeer()) {
       return null;
     }
     return new Remains(remains.head(), remains.tail(), voucher.restored());

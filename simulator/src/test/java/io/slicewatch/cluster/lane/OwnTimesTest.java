@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import io.slicewatch.wire.DropReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ class OwnTimesTest {
   }
 
   @Test
-  void recordsThatALogSendsAgainAfterARestoreAreRepeatsAndNotLate() {
+  void recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews() {
     send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
     byte[] head = rig.head();
     Posted record = new Posted(RULES);
@@ -89,6 +90,7 @@ class OwnTimesTest {
 
     send(relayed(record, 0, rig.nowNs(), false));
     assertThat(rig.transcript).containsExactly("judged");
+    assertThat(((Post.Taken) rig.answers().getLast()).refused()).containsValue(DropReason.LATE);
 
     send(relayed(record, 1, rig.nowNs(), false));
     assertThat(rig.transcript).containsExactly("judged", "refused judged");

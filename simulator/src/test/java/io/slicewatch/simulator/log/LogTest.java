@@ -174,7 +174,9 @@ class LogTest {
 
     rig.change(
         new LogCommand.Vouch(
-                0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false, true))
+                0,
+                rig.chain().open().epoch(),
+                new Voucher(survivor.id(), 0, false, rig.chain().open().holders()))
             ::applyTo);
     rig.run(1_000);
     assertCommits();
