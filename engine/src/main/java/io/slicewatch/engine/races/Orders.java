@@ -29,6 +29,9 @@ final class Orders {
   private static final int FEW_STEPS = 2000;
   private static final int MOST_SCENARIOS = 512;
 
+  /** A computed timer that starts itself may widen one scenario for ever. */
+  private static final int MOST_WIDENINGS = 4;
+
   /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
@@ -53,10 +56,8 @@ final class Orders {
   /**
    * Takes some events, which are in the trace's order, in every order. Returns null if there are
    * too many to try.
-   *
-   * @param span contains all the events, and is when any of them is taken to have failed
    */
-  @Nullable Outcome tryAll(List<Scenario> before, List<SliceEvent> events, Span span) {
+  @Nullable Outcome tryAll(List<Scenario> before, List<SliceEvent> events) {
     if (before.isEmpty() || events.size() > MOST_EVENTS) {
       return null;
     }
@@ -72,7 +73,7 @@ final class Orders {
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
-          alwaysFailing &= take(scenarios, events.get(i), byNs, span, after) ? -1 : ~(1L << i);
+          alwaysFailing &= take(scenarios, events.get(i), byNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -135,7 +136,7 @@ final class Orders {
   boolean alwaysFails(List<Scenario> scenarios, SliceEvent event) {
     stepsLeft = MANY_STEPS;
     return !scenarios.isEmpty()
-        && take(scenarios, event, event.span().lastNs(), event.span(), new ScenarioSet())
+        && take(scenarios, event, event.span().lastNs(), new ScenarioSet())
         && stepsLeft >= 0;
   }
 
@@ -143,12 +144,11 @@ final class Orders {
    * Collects what an event that comes by a time makes of some scenarios, and tells whether it
    * failed in all.
    */
-  private boolean take(
-      List<Scenario> scenarios, SliceEvent event, long byNs, Span span, ScenarioSet after) {
+  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;
-      for (Scenario outcome : steps.event(met, event, span)) {
+      for (Scenario outcome : steps.event(met, event)) {
         alwaysFails &= outcome.failures().size() > met.failures().size();
         after.add(outcome);
       }
@@ -165,11 +165,11 @@ final class Orders {
     ScenarioSet met = new ScenarioSet();
     Deque<Scenario> waiting = new ArrayDeque<>(fireBefore(scenarios, span.firstNs()));
     stepsLeft = waiting.isEmpty() ? -1 : stepsLeft;
-    while (!waiting.isEmpty() && stepsLeft-- >= 0) {
+    for (int added = 0; !waiting.isEmpty() && stepsLeft-- >= 0; ) {
       Scenario scenario = waiting.remove();
       if (!met.add(scenario)) {
         continue;
-      } else if (met.size() > MOST_SCENARIOS) {
+      } else if (met.size() > MOST_SCENARIOS || ++added > MOST_WIDENINGS * MOST_SCENARIOS) {
         stepsLeft = -1;
       }
       for (int level = 0; level <= scenario.top(); level++) {
@@ -177,7 +177,9 @@ final class Orders {
         if (due.possible().firstNs() < byNs) {
           // If it overtakes the event, then the two race.
           Span racing = due.timeNs() >= event.timeNs() ? due.racing().hull(span) : due.racing();
-          waiting.addAll(fire(scenario, level, racing));
+          for (Scenario fired : fire(scenario, level, racing)) {
+            waiting.add(fired.with(level, steps.enteredBy(fired.instances()[level], byNs)));
+          }
         }
       }
     }

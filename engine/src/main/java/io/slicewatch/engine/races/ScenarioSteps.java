@@ -34,6 +34,9 @@ final class ScenarioSteps {
   final boolean hasRoughSums;
   final InstanceState fresh;
 
+  /** How many steps have been taken. Work is counted and not timed, so a simulation repeats. */
+  long work;
+
   private final Variables declared;
   private final Glimpse glimpse;
   private final BitSet storingInPlace;
@@ -157,8 +160,7 @@ final class ScenarioSteps {
   boolean dependsOnClock(Scenario trace, SliceEvent event) {
     return !event.isLost()
         && (storesBadTime(event)
-            || (commutation.isSteeredByTime(event.trigger())
-                && event(trace, event, event.span()).size() > 1));
+            || (commutation.isSteeredByTime(event.trigger()) && event(trace, event).size() > 1));
   }
 
   private boolean storesBadTime(SliceEvent event) {
@@ -172,8 +174,8 @@ final class ScenarioSteps {
         : event(trace, event, Moment.inRow(event.timeNs(), event.errorNs())).getFirst();
   }
 
-  /** Returns what an event may make of a scenario, given a span in which it races with any step. */
-  List<Scenario> event(Scenario scenario, SliceEvent event, Span racing) {
+  /** Returns what an event may make of a scenario. */
+  List<Scenario> event(Scenario scenario, SliceEvent event) {
     Scenario met = scenario;
     // A timer hands its own bound on to the deadline that it computes from the stored time.
     for (int level = 0; storesBadTime(event) && level <= scenario.top(); level++) {
@@ -183,10 +185,11 @@ final class ScenarioSteps {
         met = met.with(level, new InstanceState(own.state(), own.variables(), deadline));
       }
     }
-    return event(met, event, new Moment(event.timeNs(), event.timerStart(), racing));
+    return event(met, event, new Moment(event.timeNs(), event.timerStart(), event.span()));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {
+    work++;
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
       InstanceState before = scenario.instances()[level];
@@ -226,6 +229,7 @@ final class ScenarioSteps {
   /** Returns what the timer at a level may make of a scenario. A failure is noted in a span. */
   List<Scenario> timer(Scenario scenario, int level, Moment moment, Span span) {
     InstanceState before = scenario.instances()[level];
+    work++;
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
     return take(before, lines, true, moment, 0).stream()
@@ -365,6 +369,18 @@ final class ScenarioSteps {
     long deadlineNs =
         timer.isComputed() ? frame.deadlineNs() : timer.fixedDeadlineNs(moment.timeNs());
     return new InstanceState(target, variables, moment.movedTo(deadlineNs));
+  }
+
+  /**
+   * An instance that is known to have entered its state by a time. Without that, an open timer that
+   * starts itself would seem able to fire later with each round.
+   */
+  InstanceState enteredBy(InstanceState instance, long timeNs) {
+    if (!instance.hasOpenTimer()) {
+      return instance;
+    }
+    InstanceState latest = enteredBy(instance.state(), instance.variables(), timeNs);
+    return latest.due().lastNs() < instance.due().lastNs() ? latest : instance;
   }
 
   /** An instance that entered a state at some unknown moment up to a time. */
