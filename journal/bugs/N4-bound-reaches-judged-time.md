@@ -11,7 +11,7 @@ State: fixed
 **Fix.** It is accepted, and also logged as a late event of the judged part of its bound (`PartlyLate`). The first version did so for awaited emitters too, whose bounds can reach behind their promises, and `LaneTest` caught that.
 
 The same for a rule's first post without times was undone, because a cold start makes that post slow, and its own true violations became suspects ([N72](N72-first-post-called-late.md)). But in that case nothing had been judged.
-So such a post is now late news only if some lane had an event of its rules by the judged time. Its lane asks the others, and the post waits up to 250 ms for their answers (`Forerunners`).
+So such a post is now late news only if some lane had an event of its rules by the judged time. Its lane asks the others, and the post waits up to 1 s for their answers (`Forerunners`).
 
 **Designs that were dropped.** A notice that only withdraws would have missed the post's own step, as when a capture is stamped after a close that it really preceded. Having the engine decide
 by whether the rule has had events would make verdicts depend on how shards are cut. Waiting for posts of every type would hold up clusters that get none, whenever a node is slow.

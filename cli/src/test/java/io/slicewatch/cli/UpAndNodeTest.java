@@ -93,7 +93,8 @@ class UpAndNodeTest {
             found -> found.toString().contains("\"after\""));
     assertThat(all).hasSize(3).containsAll(stored);
 
-    // For all that the cluster knows, these clients have been trying for long, in either order.
+    // For all that the cluster knows, these clients have been trying for long, in any order.
+    resumed.call("POST", "/v1/events", holdOnClosedAccount("whenever"));
     resumed.call("POST", "/v1/events", Map.of("event", "close", "account", "late"));
     resumed.call(
         "POST",
@@ -102,11 +103,16 @@ class UpAndNodeTest {
     List<JsonNode> doubted =
         eventually(
             () -> verdicts(resumed, "no_hold_on_closed_account"),
-            found -> found.stream().anyMatch(verdict -> verdict.toString().contains("\"late\"")));
+            found -> found.toString().contains("\"late\"") && found.toString().contains("whenever"));
     assertThat(doubted)
-        .filteredOn(verdict -> !all.contains(verdict))
-        .hasSizeGreaterThan(1)
-        .allMatch(verdict -> verdict.at("/gaps/0/cause").asString().equals("delayed"));
+        .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
+        .map(verdict ->
+            verdict.at("/binding/account").asString()
+                + " "
+                + (verdict.has("suspect")
+                    ? verdict.at("/gaps/0/cause").asString()
+                    : verdict.path("verdict").asString()))
+        .containsExactlyInAnyOrder("closed violation", "late delayed");
   }
 
   @Test

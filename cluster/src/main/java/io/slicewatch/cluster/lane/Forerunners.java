@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 final class Forerunners {
   /** A lane that is slower than this may have had any event. */
-  private static final long PATIENCE_NS = 250_000_000;
+  private static final long PATIENCE_NS = 1_000_000_000;
 
   private record Question(
       Set<String> types, long judgedNs, Set<Integer> lanesAwaited, Consumer<Boolean> answer) {}

@@ -38,6 +38,15 @@ class UnawaitedPostsTest {
   }
 
   @Test
+  void evenIfABusyLaneTakesNearlyASecondToSaySo() {
+    postSlowly();
+    rig.run(900);
+    otherLaneHasHad(Map.of());
+
+    assertThat(rig.transcript).containsExactly("first");
+  }
+
+  @Test
   void itIsAlsoLateNewsIfAnotherLaneHasHadOne() {
     postSlowly();
     otherLaneHasHad(Map.of("hold", rig.nowNs() - 2000 * MS));
@@ -62,7 +71,7 @@ class UnawaitedPostsTest {
   @Test
   void orIfALaneDoesNotSay() {
     postSlowly();
-    rig.run(500);
+    rig.run(1250);
 
     assertThat(rig.transcript).containsExactly("first", "refused first");
   }
