@@ -52,3 +52,4 @@ Three tests had put only `hold` in a `delayed` gap, and demanded suspects of fai
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
 Seed 93003278 has a `clock` gap and a timeout, and 92002122 a `clock` gap and an event. Neither was traced.
+After the last change, 3 of 1,200 new seeds broke the strict oracle: that one, 92002809 and 92002994.
