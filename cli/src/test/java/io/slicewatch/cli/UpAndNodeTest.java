@@ -103,7 +103,8 @@ class UpAndNodeTest {
     List<JsonNode> doubted =
         eventually(
             () -> verdicts(resumed, "no_hold_on_closed_account"),
-            found -> found.toString().contains("\"late\"") && found.toString().contains("whenever"));
+            found ->
+                found.toString().contains("\"late\"") && found.toString().contains("whenever"));
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
         .map(verdict ->
