@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.gaps.Archive.Entry;
@@ -184,9 +185,8 @@ public final class SpillingMap {
     return hash(~part.mask(), part.hash(program));
   }
 
-  /** Its last byte is never 0, which an index would not tell from 1. */
+  /** Two that differ here also differ in an index. */
   private static int hash(int mask, int keysHash) {
-    int hash = keysHash + mask * 0x9E37_79B9;
-    return (byte) hash == 0 ? hash | 1 : hash;
+    return Buckets.asStored(keysHash + mask * 0x9E37_79B9);
   }
 }

@@ -158,7 +158,7 @@ public final class Buckets {
   }
 
   /** Returns a hash as {@link #list} gives it back. */
-  static int asStored(int hash) {
+  public static int asStored(int hash) {
     return hash | (int) tag(hash);
   }
 
