@@ -27,6 +27,8 @@ Silencing every emitter whose wall clock had gained was the first idea. It loses
 Votes and the leader's calls each have one more field. A wrong override does not stand down by itself while the other leader's wall clock is over 2 s behind.
 A node that boots with a wall clock over 2 s ahead gets the time up to 2 s later, and its probes carry its vote.
 
+At first that made a needless gap where the running nodes were on the restarted node's own machine (seed 92002535). They now bear the time out.
+
 Letting such a node object after it had the time, as a witnessed one does, was the first idea. But a node gets the time within milliseconds, before any emitter has found it, so running emitters could never have prevented the gap.
 
 **Left.** Such a pause of under 2 s, which no design can know. It can give a false violation. A model that had not written the argument below checked it.

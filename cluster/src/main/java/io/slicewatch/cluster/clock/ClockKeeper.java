@@ -104,7 +104,7 @@ public final class ClockKeeper {
     }
     election.count(node, vote, notBeforeNs, nowNs);
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
-    if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs)) {
+    if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs, map)) {
       // Rules that were applied show that there was a time before, which every node has forgotten.
       boolean isReset = !election.remembersTime() && map.inForce().number() > 0;
       clock.noteGuess(result.isGuess() || isReset ? nowNs + result.offsetNs() : 0);
@@ -130,9 +130,9 @@ public final class ClockKeeper {
     }
   }
 
-  private boolean doubtsLoneClock(long timeNs, long nowNs) {
+  private boolean doubtsLoneClock(long timeNs, long nowNs, ClusterMap map) {
     ClockVote own = election.ownVoteBesideARunningOne();
-    return own != null && lone.holdsBack(self, 0, own, timeNs, nowNs);
+    return own != null && lone.holdsBack(self, machineOf(self, map), 0, own, timeNs, nowNs);
   }
 
   private static String machineOf(int node, ClusterMap map) {
@@ -238,7 +238,7 @@ public final class ClockKeeper {
     }
     if (vote == null
         ? trial.isOpen(nowNs)
-        : lone.holdsBack(node, probe.bootId(), vote, clock.nowNs(), nowNs)) {
+        : lone.holdsBack(node, machineOf(node, map), probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
     }
     hearPushed(node, probe, nowNs);

@@ -34,7 +34,7 @@ final class LoneClock {
   }
 
   /** Returns whether a node that has cast this vote must wait for the time. */
-  boolean holdsBack(int node, long bootId, ClockVote vote, long timeNs, long nowNs) {
+  boolean holdsBack(int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
     if (vote.basis() != ClockVote.Basis.REBOOTED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
       doubtsByNode.remove(node);
       return false;
@@ -43,8 +43,10 @@ final class LoneClock {
         doubtsByNode.merge(
                 node, new Doubt(bootId, nowNs), (old, now) -> old.bootId == bootId ? old : now)
             .sinceNs;
+    // A node that runs on this one's own machine has come through the same restart.
     boolean isBorneOut =
-        runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1;
+        runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1
+            || runningAtNsByMachine.getOrDefault(machine, sinceNs - 1) - sinceNs >= 0;
     // One guess does for all the nodes that come back together.
     if (isBorneOut || clock.guessedAtNs() > timeNs - (nowNs - sinceNs) - WAIT_NS) {
       return false;
