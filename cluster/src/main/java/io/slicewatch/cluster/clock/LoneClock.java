@@ -34,7 +34,8 @@ final class LoneClock {
   }
 
   /** Returns whether a node that has cast this vote must wait for the time. */
-  boolean holdsBack(int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
+  boolean holdsBack(
+      int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
     if (vote.basis() != ClockVote.Basis.REBOOTED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
       doubtsByNode.remove(node);
       return false;
