@@ -1,9 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.gaps.Archive.Entry;
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Program;
