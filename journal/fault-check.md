@@ -154,3 +154,19 @@ resident memory was also the highest, at 979 MB against about 730. One sample do
 Two documented cases admit a false violation under default settings, and the check has a story for neither. Most wall clocks
 may jump ahead while every node is down, so that deadlines fall due early. And the cluster may delay a post without a time
 by under a second, which the shop's margin of 2.5 s hides.
+
+## Taking in a second checker
+
+A model tester had written a second check, in Python, from the promises alone. What it had and this one lacked is now here: faults that overlap, faults of clocks, syncs, disks and power, lossy links, posts
+with keys, bad posts, Python and Node, a moving hot key, and checks of true time, stalls, secrets and suspects' notifications. `Harm` names a method for each fault, and `Strike` has the steps that they share.
+
+| Choice | Why |
+|---|---|
+| The cluster's time is compared with the recorder's monotonic clock | The oracle goes by stamps, so it cannot see a timer that ran short. The other check judged every event by true time, which needs a margin in every rule |
+| A rule is reworded every 4 s | Edits then meet every fault, and no fault needs to know of rules |
+| The shim also answers for the boot ID | A mount namespace for each node would keep the other nodes' disks mounted through a power cut |
+| A drift goes out and back | It leaves no offset for later faults |
+| A slow link is a token bucket | The test machine's kernel has no `netem`. So a fixed delay in one direction is not covered |
+| `all` uses eight clusters | One that is stuck does not hide the other faults, and a history stays small |
+
+Faults of clients' hosts were left out. They need clients in processes of their own, and a history that is joined from several.

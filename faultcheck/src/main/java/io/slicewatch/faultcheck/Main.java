@@ -1,5 +1,8 @@
 package io.slicewatch.faultcheck;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.slicewatch.faultcheck.check.Checker;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
@@ -37,6 +40,9 @@ import picocli.CommandLine.Parameters;
     exitCodeOnExecutionException = 3,
     footer = "Exit status 1 means that a promise was broken.")
 public final class Main {
+  /** As many as faultcheck/run counts for {@code all}. */
+  private static final int PARTS = 8;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -65,6 +71,11 @@ public final class Main {
         description = "The slicewatch command. 'record' can do without.")
     @Nullable Path command;
 
+    @Option(
+        names = "--scripts",
+        description = "Python and Node send events too. It needs both, and a checkout's command.")
+    boolean scripts;
+
     Workload workload(Duration sourceWait, boolean shared, InetSocketAddress webhook) {
       return new Workload(
           seed,
@@ -75,7 +86,47 @@ public final class Main {
           Duration.ofSeconds(settleSeconds),
           shared,
           webhook,
-          command);
+          command,
+          scripts);
+    }
+  }
+
+  /**
+   * Each of these finds what the others cannot. They are off because they need tools and rights
+   * that CI lacks. Turn them on wherever you have those. See journal/fault-check.md.
+   */
+  static final class Reach {
+    @Option(
+        names = "--partitions",
+        description = "Give each node a network namespace, use TLS, and harm links too.")
+    boolean partitions;
+
+    @Option(
+        names = "--shim",
+        description = "Preload a library into each node, and harm clocks and syncs too.")
+    boolean shim;
+
+    @Option(
+        names = "--disks",
+        description = "Give each node a file system, and fill it and cut its power too.")
+    boolean disks;
+
+    @Option(
+        names = "--part",
+        paramLabel = "1.." + PARTS,
+        description = "All three and --scripts, with one share of the faults. 'all' runs each.")
+    int part;
+
+    Set<Harm.Means> means() {
+      return Arrays.stream(Harm.Means.values())
+          .filter(means ->
+              part > 0
+                  || switch (means) {
+                    case PARTITIONS -> partitions;
+                    case SHIM -> shim;
+                    case DISKS -> disks;
+                  })
+          .collect(Collectors.toSet());
     }
   }
 
@@ -196,12 +247,7 @@ public final class Main {
       @Option(names = "--nodes", paramLabel = "N", defaultValue = "3") int nodes,
       @Option(names = "--memory", paramLabel = "SIZE", defaultValue = "2g") String memory,
       @Option(names = "--port", paramLabel = "P", defaultValue = "12000") int port,
-      // Also finds what only a cut link shows. It is off because it needs root. Turn it on wherever
-      // you have that. See journal/fault-check.md.
-      @Option(
-              names = "--partitions",
-              description = "Give each node a network namespace, use TLS, and cut links too.")
-          boolean partitions,
+      @Mixin Reach reach,
       @Option(
               names = "--faults",
               paramLabel = "FAULT",
@@ -221,27 +267,34 @@ public final class Main {
           @Nullable Path data)
       throws IOException, InterruptedException {
     Path command = load.command;
+    Set<Harm.Means> means = reach.means();
+    load.scripts |= reach.part > 0;
     List<Harm> harms =
         only != null
             ? only
-            : Arrays.stream(Harm.values())
-                .filter(h -> partitions || !h.isPartition())
-                .filter(h -> rounds == 1 || h != Harm.KILL_ALL)
+            : IntStream.range(0, Harm.values().length)
+                .filter(index -> reach.part == 0 || index % PARTS == reach.part - 1)
+                .mapToObj(index -> Harm.values()[index])
+                .filter(h -> h.isPossibleWith(means))
+                .filter(h -> rounds == 1 || !h.sparesNobody())
                 .toList();
     if (command == null
+        || harms.isEmpty()
         || nodes < 3
         || nodes > LocalCluster.MOST_NODES
-        || (!partitions && harms.stream().anyMatch(Harm::isPartition))) {
-      System.err.println("local needs --command, 3 to 12 nodes, and --partitions to cut links");
+        || !harms.stream().allMatch(h -> h.isPossibleWith(means))) {
+      System.err.println("local needs --command, 3 to 12 nodes, and the options that its faults need");
       return 2;
     }
     Path folder =
         data == null ? Files.createTempDirectory("faultcheck") : Files.createDirectory(data);
     System.err.println("the nodes' folders, their logs and the history are in " + folder);
     try (LocalCluster cluster =
-        new LocalCluster(command, folder.toAbsolutePath(), port, memory, partitions)) {
+        new LocalCluster(command, folder.toAbsolutePath(), port, memory, means)) {
       // A round ends with a list of all its verdicts, and those of earlier rounds may expire.
-      cluster.found(nodes, Duration.ofSeconds(2L * load.seconds + 3L * load.settleSeconds));
+      Duration round = Duration.ofSeconds(2L * load.seconds + 3L * load.settleSeconds);
+      cluster.found(nodes, rounds > 1 ? round : Duration.ofDays(1));
+      boolean whole = reach.part > 0 || only != null;
       InetSocketAddress webhook =
           new InetSocketAddress(cluster.clientHost(), port + LocalCluster.MOST_NODES);
       Workload workload = load.workload(LocalCluster.SOURCE_WAIT, false, webhook);
@@ -251,7 +304,7 @@ public final class Main {
       }
       try (History history = new History(folder.resolve("history.jsonl"))) {
         new Recorder(cluster.api(), history, workload)
-            .record(() -> nemesis.run(harms, workload.length(), history));
+            .record(() -> nemesis.run(harms, workload.length(), whole, history));
         nemesis.requireHealth(history);
         return report(history.entries());
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,7 @@ class HandOffsTest {
   void twoProcessesThatHandOffWithNoTagAreNeverBlamed(@TempDir Path folder) throws Exception {
     int port = LocalFaultsTest.freePorts(NODES + 1);
     try (LocalCluster cluster =
-        new LocalCluster(LocalFaultsTest.COMMAND, folder, port, "1g", false)) {
+        new LocalCluster(LocalFaultsTest.COMMAND, folder, port, "1g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Process capturer = startCapturer(port);
       try {

@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.faultcheck.check.Checker;
@@ -44,9 +45,10 @@ class LocalFaultsTest {
             Duration.ofMinutes(2),
             false,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            COMMAND);
+            COMMAND,
+            false);
     try (History history = new History(file);
-        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", false)) {
+        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)

@@ -35,9 +35,7 @@ final class Bounds {
     }
     Entry.Began began = only(Entry.Began.class, history).getFirst();
     for (Entry.Acknowledged ack : only(Entry.Acknowledged.class, history)) {
-      Span wait =
-          new Span(ack.sentMs() * MILLISECOND, ack.atMs() * MILLISECOND)
-              .plus(began.timeNs() - began.atMs() * MILLISECOND);
+      Span wait = began.inClusterTime(ack.sentMs(), ack.atMs());
       raise(driftsBySecond, wait, (ack.atMs() - ack.sentMs()) * DRIFT_NS_PER_MS);
     }
   }

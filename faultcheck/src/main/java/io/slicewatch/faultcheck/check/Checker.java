@@ -1,5 +1,9 @@
 package io.slicewatch.faultcheck.check;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.HashSet;
 import static io.slicewatch.faultcheck.history.History.only;
 
 import io.slicewatch.faultcheck.history.Entry;
@@ -31,7 +35,12 @@ public final class Checker {
   public static Findings check(List<Entry> history) {
     Checker checker = new Checker(history);
     checker.checkReaders();
-    new VerdictCheck(history, checker.findings).check(checker.verdicts.values());
+    Collection<Verdict> all = checker.verdicts.values();
+    new VerdictCheck(history, checker.findings)
+        .check(all.stream().filter(v -> !RequestCheck.RULES.contains(v.rule())).toList());
+    new RequestCheck(history, checker.findings).check(all);
+    ProgressCheck.check(history, checker.findings);
+    checker.checkWithdrawals();
     checker.checkWebhook();
     checker.checkEmitters();
     checker.checkPosts();
@@ -107,13 +116,36 @@ public final class Checker {
     return verdict.id();
   }
 
-  private void checkWebhook() {
-    Set<String> notified =
-        only(Entry.Notified.class, history).stream()
-            .flatMap(notification -> notification.ids().stream())
-            .collect(Collectors.toSet());
+  private void checkWithdrawals() {
+    Set<String> withdrawn = new HashSet<>();
     for (Verdict verdict : verdicts.values()) {
-      boolean wanted = verdict.violation() && verdict.rule().equals("counts_restarts");
+      String id = verdict.withdraws();
+      Verdict violation = verdicts.get(id);
+      if (!id.isEmpty()) {
+        findings.require(
+            Promise.STABLE_IDS,
+            violation != null
+                && violation.violation()
+                && violation.slice().equals(verdict.slice())
+                && withdrawn.add(id),
+            () -> "a withdrawal of nothing, or a second one: " + verdict);
+      }
+    }
+  }
+
+  private void checkWebhook() {
+    checkTopic(
+        only(Entry.Notified.class, history).stream().flatMap(n -> n.ids().stream()),
+        Verdict::violation);
+    checkTopic(
+        only(Entry.NotifiedOfSuspects.class, history).stream().flatMap(n -> n.ids().stream()),
+        Verdict::isSuspect);
+  }
+
+  private void checkTopic(Stream<String> ids, Predicate<Verdict> isOfTopic) {
+    Set<String> notified = ids.collect(Collectors.toSet());
+    for (Verdict verdict : verdicts.values()) {
+      boolean wanted = isOfTopic.test(verdict) && Entry.Notified.RULES.contains(verdict.rule());
       if (wanted || notified.contains(verdict.id())) {
         findings.require(
             Promise.WEBHOOKS_ARE_NOTIFIED,

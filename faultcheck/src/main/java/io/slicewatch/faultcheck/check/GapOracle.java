@@ -34,10 +34,21 @@ final class GapOracle {
   private final List<Entry.Vanished> vanished;
   private final List<Span> overflows;
   private final Span revised;
+  private final List<Span> cutOffs;
+  private final List<Span> suspensions;
 
   GapOracle(List<Entry> history, Oracle oracle) {
     this.oracle = oracle;
     only(Entry.Arrived.class, history).forEach(a -> arrivals.put(a.type() + a.key(), a.time()));
+    Entry.Began began = only(Entry.Began.class, history).getFirst();
+    cutOffs =
+        only(Entry.ClientsCutOff.class, history).stream()
+            .map(cut -> began.inClusterTime(cut.fromMs(), cut.untilMs()))
+            .toList();
+    suspensions =
+        only(Entry.Suspended.class, history).stream()
+            .map(stop -> began.inClusterTime(stop.fromMs(), stop.untilMs()).widened(SECOND))
+            .toList();
     vanished = only(Entry.Vanished.class, history);
     vanished.forEach(source -> stretches.add(new Stretch("repaid", source.stretch())));
     // Drops are gathered into gaps by the second.
@@ -68,7 +79,9 @@ final class GapOracle {
     return switch (report.rule()) {
       case "badged" -> !revised.equals(Span.NEVER) && report.blames("past");
       // Only the cluster knows when it was in trouble.
-      case "quoted", "shipped" -> report.blames("delayed");
+      case "quoted", "shipped" -> report.blames("delayed")
+          || (report.blames("clock")
+              && suspensions.stream().anyMatch(stop -> stop.contains(report.timeNs())));
       default ->
           stretches.stream()
               .anyMatch(s -> s.rule().equals(report.rule()) && s.time().contains(report.timeNs()));
@@ -98,12 +111,12 @@ final class GapOracle {
   /** A violation must hold for the times at which things happened, and not only as stamped. */
   private void order(Sent order) {
     Slice quoted = new Slice("quoted", order.key());
-    Truth unquoted = after(oracle.timeOf("quote", order), order.time());
+    Truth unquoted = after(happened("quote", order), order.time());
     oracle.due(unquoted.and(Truth.MAYBE), quoted, "not quoted", order.time());
     doubt(quoted, after(arrival("quote", order), order.time()));
     Slice shipped = new Slice("shipped", order.key());
     Span deadline = order.time().plus(3 * SECOND);
-    Truth unshipped = after(oracle.timeOf("ship", order), deadline);
+    Truth unshipped = after(happened("ship", order), deadline);
     oracle.due(unshipped.and(Truth.MAYBE), shipped, "not shipped", deadline);
     doubt(shipped, after(arrival("ship", order), deadline));
   }
@@ -140,6 +153,13 @@ final class GapOracle {
     }
     Truth sure = oracle.bounds.later(oracle.timeOf("deliver", parcel), parcel.time(), SECOND);
     oracle.due(broken, sure == Truth.MAYBE, slice, "not delivered", deadline);
+  }
+
+  /** A post that could reach no node happens when it does reach one. */
+  private Span happened(String type, Sent story) {
+    Span own = oracle.timeOf(type, story);
+    Span way = new Span(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
+    return cutOffs.stream().anyMatch(way::overlaps) ? way : own;
   }
 
   private Span arrival(String type, Sent story) {

@@ -21,7 +21,7 @@ public final class Timings {
    * delayed.
    */
   private static final Set<String> SLOW_RULES =
-      Set.of("answered", "counts_restarts", "repaid", "quoted", "shipped");
+      Set.of("answered", "counts_restarts", "repaid", "quoted", "shipped", "alarmed");
 
   /** A wait counts against the last fault that began before it ended. */
   private record Wait(long endMs, long lengthMs) {}
@@ -74,6 +74,15 @@ public final class Timings {
   /** The 99th percentile of the waits for the alerts that came between two times, or -1. */
   public static long alertP99Ms(List<Entry> history, long fromMs, long untilMs) {
     return quantileMs(alerts(history), fromMs, untilMs, 0.99);
+  }
+
+  /** The longest that an alert which fell due between two times had waited by the second. */
+  static long longestAlertWaitMs(List<Entry> history, long fromMs, long untilMs) {
+    return alerts(history).stream()
+        .filter(wait -> wait.endMs() - wait.lengthMs() >= fromMs)
+        .mapToLong(wait -> wait.lengthMs() - Math.max(0, wait.endMs() - untilMs))
+        .max()
+        .orElse(0);
   }
 
   /** From each violation's time until the first follower had it. */

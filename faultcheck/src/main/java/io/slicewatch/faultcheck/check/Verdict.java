@@ -55,10 +55,23 @@ record Verdict(
     return tree().path("gaps").findValuesAsString("cause").contains(cause);
   }
 
+  boolean isSuspect() {
+    return !violation && tree().path("suspect").asBoolean(false);
+  }
+
+  boolean isOfOldText() {
+    return tree().path("old_text").asBoolean(false);
+  }
+
+  /** The ID of the violation that it takes back, or nothing. */
+  String withdraws() {
+    return violation ? "" : tree().path("withdraws").asString("");
+  }
+
   /** Whether it is a failure that a race, and no gap, could have averted. */
   boolean isRace() {
     JsonNode tree = tree();
-    return tree.path("suspect").asBoolean(false)
+    return isSuspect()
         && tree.path("reason").asString("").startsWith("race")
         && tree.path("gaps").isEmpty();
   }

@@ -52,6 +52,14 @@ final class VerdictCheck {
           Promise.RULES_CHANGE_AT_ONE_TIME,
           edit.badFileStatus() == 400,
           () -> "a bad file got " + edit.badFileStatus());
+      for (Verdict verdict : ours) {
+        if (verdict.rule().equals("edited") && verdict.timeNs() >= edit.effectiveNs()) {
+          findings.require(
+              Promise.RULES_CHANGE_AT_ONE_TIME,
+              verdict.isOfOldText() == verdict.message().equals("edition 1"),
+              () -> "the wrong mark of an old text on " + verdict);
+        }
+      }
     }
   }
 

@@ -14,7 +14,13 @@ public sealed interface Entry {
    *
    * @param shared whether earlier runs may have left timers that still fire
    */
-  record Began(int version, String run, long atMs, long timeNs, boolean shared) implements Entry {}
+  record Began(int version, String run, long atMs, long timeNs, boolean shared) implements Entry {
+    /** Converts a stretch of the recorder's wall clock. */
+    public Span inClusterTime(long fromMs, long untilMs) {
+      return new Span((fromMs - atMs) * Times.MILLISECOND, (untilMs - atMs) * Times.MILLISECOND)
+          .plus(timeNs);
+    }
+  }
 
   /** The last line: the clients have finished, or have given up. */
   record Ended(long atMs) implements Entry {}
@@ -45,6 +51,14 @@ public sealed interface Entry {
 
   /** The greatest error that the recorder's emitters gave for their clock since the last entry. */
   record ClockError(long timeNs, long errorNs) implements Entry {}
+
+  /** The cluster's time, within its bound, at a moment on the recorder's monotonic clock. */
+  record Clocked(Span own, Span cluster) implements Entry {
+    /** How far the cluster's time may have been ahead of that clock. */
+    public Span offset() {
+      return new Span(cluster.earliestNs() - own.latestNs(), cluster.latestNs() - own.earliestNs());
+    }
+  }
 
   /** What an emitter had been given by {@code sentMs} was answered for by {@code atMs}. */
   record Acknowledged(String source, long sentMs, long atMs) implements Entry {}
@@ -95,6 +109,12 @@ public sealed interface Entry {
   /** A rule was edited without {@code --fresh}. */
   record RuleRevised(long effectiveNs) implements Entry {}
 
+  /** A rule's message was edited for this time in a row. */
+  record Reworded(int wording, Span effective) implements Entry {}
+
+  /** A question got this answer. */
+  record Asked(Question question, String answer) implements Entry {}
+
   /** The JSON of a verdict. Readers' entries give its number, since most get the same text. */
   record Line(int number, String json) implements Entry {}
 
@@ -110,13 +130,38 @@ public sealed interface Entry {
   record LogEnd(String node, long atMs, long read, long end) implements Entry {}
 
   /** A webhook took a notification of these verdicts. */
-  record Notified(List<String> ids) implements Entry {}
+  record Notified(List<String> ids) implements Entry {
+    /** The rules of the owner that the webhook asks for. */
+    public static final List<String> RULES = List.of("counts_restarts", "alarmed");
+  }
+
+  /** It took one of these suspects, under their own topic. */
+  record NotifiedOfSuspects(List<String> ids) implements Entry {}
 
   /** A whole list of the verdicts, read after everything else. */
   record Listed(String reader, List<Integer> lines) implements Entry {}
 
   /** Harm was done to the cluster. With {@code alone}, at most one node ran for all that time. */
   record Fault(String what, long fromMs, long untilMs, boolean alone) implements Entry {}
+
+  /** For this long there was just one fault, of a kind through which alerts go on. */
+  record Survivable(String what, long fromMs, long untilMs) implements Entry {
+    /** Alerts that wait for longer have stopped, however slow the machine. */
+    public static final long PATIENCE_MS = 20_000;
+  }
+
+  /** The clients could not reach some nodes, which the cluster may have had no way to know. */
+  record ClientsCutOff(long fromMs, long untilMs) implements Entry {}
+
+  /** A node's monotonic clock stood still, so it cannot tell when the posts in it came. */
+  record Suspended(long fromMs, long untilMs) implements Entry {}
+
+  /**
+   * What a status said of a rule that waits for no slow client.
+   *
+   * @param explained whether it also said that the cluster waits for something
+   */
+  record Lagged(long atMs, long lagMs, boolean explained) implements Entry {}
 
   /** What one node said of itself, in {@code /metrics}. */
   record Digests(String node, long atMs, long mismatches) implements Entry {}

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A history that is being written, by any number of threads, as one line of JSON an entry. */
 public final class History implements AutoCloseable {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Integer> lines = new HashMap<>();

@@ -52,7 +52,20 @@ public final class Api {
     }
   }
 
+  /** Whether a status says that the cluster is ready, and waits for nothing but slow clients. */
+  public static boolean isWell(JsonNode status) {
+    return status.path("ready").asBoolean(false)
+        && status
+            .path("waits")
+            .valueStream()
+            .allMatch(wait ->
+                Workload.isSlowOnPurpose(wait.path("source").asString(""))
+                    || wait.path("reason").asString().contains("waits for HTTP clients"));
+  }
+
   private volatile String addresses;
+  private volatile String avoided = "";
+  private volatile boolean isOutOfReach;
   private final @Nullable Path credentialsFile;
   private final @Nullable Credentials credentials;
   private final CopyOnWriteArrayList<String> nodes;
@@ -88,6 +101,15 @@ public final class Api {
     addresses = String.join(",", current);
   }
 
+  /** Says whether clients may fail to reach a cluster that is well, and so waits for no newcomer. */
+  public void setOutOfReach(boolean isOutOfReach) {
+    this.isOutOfReach = isOutOfReach;
+  }
+
+  boolean isOutOfReach() {
+    return isOutOfReach;
+  }
+
   /** Starts to describe an emitter that is a client of the same cluster. */
   EmitterBuilder emitter(String source) {
     EmitterBuilder builder = Emitter.builder(source).cluster(addresses);
@@ -99,7 +121,14 @@ public final class Api {
   }
 
   public String anyNode() {
-    return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    String shunned = avoided;
+    List<String> others = nodes.stream().filter(node -> !node.equals(shunned)).toList();
+    return others.get(ThreadLocalRandom.current().nextInt(others.size()));
+  }
+
+  /** Keeps {@link #anyNode} from one address, or with an empty one from none. */
+  public void avoid(String node) {
+    avoided = node;
   }
 
   public Answer get(String node, String path) throws InterruptedException {
@@ -107,9 +136,9 @@ public final class Api {
   }
 
   /** Tries any node until one neither refuses for now nor stays silent. */
-  Answer insist(String method, String path, String body) throws InterruptedException {
+  public Answer insist(String method, String path, String body, String... headers) throws InterruptedException {
     while (true) {
-      Answer answer = send(anyNode(), method, path, body);
+      Answer answer = send(anyNode(), method, path, body, headers);
       if (answer.status() != 0 && answer.status() != 429 && answer.status() != 503) {
         return answer;
       }
@@ -125,13 +154,17 @@ public final class Api {
     }
   }
 
-  Answer send(String node, String method, String path, String body) throws InterruptedException {
+  /** The headers are names and values in turn. */
+  Answer send(String node, String method, String path, String body, String... headers) throws InterruptedException {
     String scheme = credentials == null ? "http://" : "https://";
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(scheme + node + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (credentials != null) {
       request.header("Authorization", "Bearer " + credentials.token());
+    }
+    for (int i = 0; i < headers.length; i += 2) {
+      request.setHeader(headers[i], headers[i + 1]);
     }
     // A request's own time limit does not cover a body that stops halfway.
     Future<HttpResponse<String>> pending =

@@ -1,11 +1,12 @@
 package io.slicewatch.faultcheck.load;
 
+import tools.jackson.databind.node.MissingNode;
 import io.slicewatch.faultcheck.history.Entry;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** Reads what an operator can: the lane of each source, and whether twins have disagreed. */
+/** Reads what an operator can: the lane of each source, the lag, and whether twins have disagreed. */
 final class Inspector {
   private static final String MISMATCHES = "slicewatch_digest_mismatches ";
 
@@ -36,7 +37,18 @@ final class Inspector {
           .filter(line -> line.startsWith(MISMATCHES))
           .map(line -> (long) Double.parseDouble(line.substring(MISMATCHES.length())))
           .forEach(n -> run.history.add(new Entry.Digests(node, System.currentTimeMillis(), n)));
+      noteLag(run, run.api.get(node, "/v1/status"));
       Thread.sleep(1000);
+    }
+  }
+
+  private static void noteLag(Run run, Api.Answer answer) {
+    JsonNode status = answer.status() == 200 ? answer.json() : MissingNode.getInstance();
+    for (JsonNode rule : status.path("rules")) {
+      if (rule.path("name").asString().equals("settled")) {
+        long lagMs = rule.path("lag_ms").asLong(0);
+        run.history.add(new Entry.Lagged(System.currentTimeMillis(), lagMs, !Api.isWell(status)));
+      }
     }
   }
 }

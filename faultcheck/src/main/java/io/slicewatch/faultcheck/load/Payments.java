@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * One thread's share of the bulk load: numbered ticks, and holds with their captures.
  *
  * <p>The load is uneven. It comes in bursts, a few sources emit most of it, and one counter and one
- * account each have 30% of their kind. A counter keeps to one source and has no tags, so it tests a
+ * account each have 30% of their kind, for 20 s at a time. A counter keeps to one source and has no tags, so it tests a
  * source's own order. A hold's events come from any sources, and each is tagged with the hold's
  * event before, which proves their order. Holds and closes are tagged with the last hold or close
  * of any account. That puts them in order in the trace, but proves it only for neighbours, so a
@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class Payments {
   private static final int COUNTERS = 2000;
+  private static final int HOT_SECONDS = 20;
   private static final int STORM_HOLDS = 400;
   private static final int MOST_STORM_HOLDS = 20_000;
 
@@ -54,6 +55,7 @@ final class Payments {
   private final PriorityQueue<Open> open =
       new PriorityQueue<>(Comparator.comparingLong(Open::dueNs));
   private long holds;
+  private int hot;
 
   /** The tag of the last hold or close. */
   private long lastTag = CausalTag.NONE;
@@ -116,9 +118,10 @@ final class Payments {
   }
 
   private void everySecond(long second) throws InterruptedException {
-    probe(0);
+    probe(hot);
+    hot = (int) (second / HOT_SECONDS % COUNTERS);
     if (second % 2 == 0) {
-      close(anySource(), name + "-hot");
+      close(anySource(), name + "-hot" + hot);
     }
     if (second % 13 == 3) {
       String account = name + "-storm" + second;
@@ -133,13 +136,13 @@ final class Payments {
     } else if (second % 13 == 8) {
       long dueNs = System.nanoTime() + 100 * MILLISECOND;
       for (int i = 0; i < STORM_HOLDS; i++) {
-        open.add(new Open(hold(anySource(), name + "-hot", false), Ending.CRAMPED_CAPTURE, dueNs));
+        open.add(new Open(hold(anySource(), name + "-hot" + hot, false), Ending.CRAMPED_CAPTURE, dueNs));
       }
     }
   }
 
   private void tick() throws InterruptedException {
-    int counter = random.nextInt(10) < 3 ? 0 : random.nextInt(COUNTERS);
+    int counter = random.nextInt(10) < 3 ? hot : random.nextInt(COUNTERS);
     Source source = sourceOf(counter);
     source.emit(
         source.event(Types.TICK).set("counter", name + "-c" + counter).set("n", ++ticks[counter]));
@@ -159,7 +162,7 @@ final class Payments {
   }
 
   private void begin() throws InterruptedException {
-    String account = name + (random.nextInt(10) < 3 ? "-hot" : "-a" + random.nextInt(10_000));
+    String account = name + (random.nextInt(10) < 3 ? "-hot" + hot : "-a" + random.nextInt(10_000));
     boolean lose = rarely(2);
     Sent hold = hold(anySource(), account, lose);
     Ending ending = Ending.CAPTURE;

@@ -18,10 +18,10 @@ final class Poster {
   private final String name;
   private final Posts posts;
 
-  Poster(Run run, String name) {
+  Poster(Run run, String name, Posts.Choice choice) {
     this.run = run;
     this.name = run.name(name);
-    posts = new Posts(run, this.name, Posts.Choice.RANDOM);
+    posts = new Posts(run, this.name, choice);
   }
 
   /** Counts on one counter. */

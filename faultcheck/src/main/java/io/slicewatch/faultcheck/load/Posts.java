@@ -4,11 +4,13 @@ import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Times;
 import java.util.List;
 
-/** One source's numbered requests. Every try goes into the history. */
+/** One source's requests, which are safe to repeat. Every try goes into the history. */
 final class Posts {
   /** Which node gets the next try. */
   enum Choice {
     RANDOM,
+    /** The same, and each request has an {@code Idempotency-Key} in place of numbers. */
+    RANDOM_WITH_KEYS,
     /** The one that answered last, or else the next: a delay is then never the client's own. */
     STICKY
   }
@@ -33,7 +35,10 @@ final class Posts {
    * @param parameters more of the query, each starting with {@code &}
    */
   long post(List<String> lines, String parameters) throws InterruptedException {
-    String path = "/v1/events?source=%s&incarnation=one&sequence=%d".formatted(source, sequence);
+    String path =
+        choice == Choice.RANDOM_WITH_KEYS
+            ? "/v1/events?source=" + source
+            : "/v1/events?source=%s&incarnation=one&sequence=%d".formatted(source, sequence);
     Api.Answer answer = insist(path + parameters, lines, false);
     if (requests++ % 3 == 0) {
       answer = insist(path + parameters, lines, true);
@@ -44,11 +49,15 @@ final class Posts {
 
   private Api.Answer insist(String path, List<String> lines, boolean again)
       throws InterruptedException {
+    String[] headers =
+        choice == Choice.RANDOM_WITH_KEYS
+            ? new String[] {"Idempotency-Key", source + "-" + sequence}
+            : new String[0];
     long sentMs = System.currentTimeMillis();
     while (true) {
       List<String> nodes = run.api.nodes();
-      String node = choice == Choice.RANDOM ? run.api.anyNode() : nodes.get(turn % nodes.size());
-      Api.Answer answer = run.api.send(node, "POST", path, String.join("\n", lines));
+      String node = choice == Choice.STICKY ? nodes.get(turn % nodes.size()) : run.api.anyNode();
+      Api.Answer answer = run.api.send(node, "POST", path, String.join("\n", lines), headers);
       long retryAfterSeconds = answer.headers().firstValueAsLong("Retry-After").orElse(-1);
       run.history.add(
           new Entry.Posted(
@@ -63,7 +72,7 @@ final class Posts {
         return answer;
       }
       turn = (turn + 1) % nodes.size();
-      Thread.sleep(choice == Choice.RANDOM ? 200 : Math.max(20, 1000 * retryAfterSeconds));
+      Thread.sleep(choice == Choice.STICKY ? Math.max(20, 1000 * retryAfterSeconds) : 200);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
+import io.slicewatch.faultcheck.history.Span;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
 import io.slicewatch.emitter.Emitter;
@@ -20,6 +21,8 @@ public final class Recorder {
 
   /** No timer of faultcheck.rules that can fail is longer. */
   private static final long LONGEST_DEADLINE_NS = 5 * SECOND;
+
+  private static final long DAY_NS = 86_400 * SECOND;
 
   /** Work that runs beside the load. */
   @FunctionalInterface
@@ -51,7 +54,9 @@ public final class Recorder {
                 readers.alerts(command, "--follow"),
                 "alerts --follow, in order",
                 readers.alerts(command, "--follow", "--show-cursor"));
-    try (Webhook webhook = new Webhook(run)) {
+    try (Webhook webhook = new Webhook(run);
+        Scripts scripts =
+            command != null && run.workload.scripts() ? new Scripts(run, command) : null) {
       commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
       watchers.add(start("clock errors", () -> watchClock(clock.emitter)));
@@ -63,6 +68,7 @@ public final class Recorder {
       Shop shop = new Shop(run);
       Vanisher vanisher = new Vanisher(run);
       Overflow overflow = new Overflow(run);
+      Rewordings rewordings = new Rewordings(run);
       long beganMs = System.currentTimeMillis();
       run.history.add(
           new Entry.Began(
@@ -78,6 +84,12 @@ public final class Recorder {
       writers.add(start("shipments", shop::postShipments));
       writers.add(start("vanishing sources", vanisher::play));
       writers.add(start("overflowing source", overflow::play));
+      writers.add(start("rewordings", rewordings::edit));
+      writers.add(start("knocks", rewordings::knock));
+      writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
+      if (scripts != null) {
+        writers.add(start("scripts", scripts::play));
+      }
       faults.run();
       long leftMs = beganMs + run.workload.length().toMillis() - System.currentTimeMillis();
       Thread.sleep(Math.max(0, leftMs));
@@ -130,16 +142,22 @@ public final class Recorder {
         errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
         Thread.sleep(10);
       }
-      run.history.add(new Entry.ClockError(emitter.clusterTimeNs(), errorNs));
+      long beforeNs = System.nanoTime();
+      long timeNs = emitter.clusterTimeNs();
+      Span own = new Span(beforeNs, System.nanoTime());
+      run.history.add(new Entry.ClockError(timeNs, errorNs));
+      errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
+      run.history.add(new Entry.Clocked(own, Span.at(timeNs).widened(Math.min(errorNs, DAY_NS))));
     }
   }
 
   private void startWriters(List<Payments> payments) {
     payments.forEach(share -> writers.add(start("payments", share::play)));
     for (String name : List.of("poster-a", "poster-b")) {
-      writers.add(start(name, new Poster(run, name)::count));
+      writers.add(start(name, new Poster(run, name, Posts.Choice.RANDOM)::count));
     }
-    writers.add(start("relay", new Poster(run, "relay")::relay));
+    writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
+    writers.add(start("relay", new Poster(run, "relay", Posts.Choice.RANDOM)::relay));
     writers.add(start("batons", () -> Batons.play(run)));
     writers.add(start("straggler", () -> Straggler.play(run)));
     writers.add(start("restarting source", () -> Restarts.restart(run)));

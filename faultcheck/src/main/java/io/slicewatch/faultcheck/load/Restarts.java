@@ -21,6 +21,9 @@ public final class Restarts {
     long tag = CausalTag.NONE;
     while (run.playing()) {
       Source source = run.connect("restarting", Types.BEAT, Types.AUDIT);
+      if (run.api.isOutOfReach()) {
+        source.emitter.connected().join();
+      }
       for (int i = 0; i < BEATS; i++) {
         source.emit(source.event(Types.BEAT).set("counter", key).set("n", ++count), tag);
         Thread.sleep(10);

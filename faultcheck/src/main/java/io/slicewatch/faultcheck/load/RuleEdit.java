@@ -14,6 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Applies the rules, edits two of them, and plays the events that show which text is in force. */
 final class RuleEdit {
+  private static final String FILE = "faultcheck.rules";
   private static final int LOCKED_DOORS = 150;
   private static final int WAITING_GATES = 40;
 
@@ -21,7 +22,12 @@ final class RuleEdit {
 
   /** Applies one text of the rules, and returns when it took effect. Only a revision has a past. */
   static long apply(Api api, int edition, int revision) throws IOException, InterruptedException {
-    Api.Answer answer = put(api, text(edition, revision), revision == 1);
+    return apply(api, FILE, text(edition, revision), revision == 1);
+  }
+
+  static long apply(Api api, String file, String text, boolean fresh)
+      throws IOException, InterruptedException {
+    Api.Answer answer = put(api, file, text, fresh);
     if (answer.status() != 200) {
       throw new IOException("the rules were refused: " + answer.body());
     }
@@ -30,7 +36,7 @@ final class RuleEdit {
 
   static void editMidway(Run run) throws IOException, InterruptedException {
     Thread.sleep(run.workload.length().dividedBy(2));
-    int badFileStatus = put(run.api, text(3, 1) + "rule unfinished per door {", true).status();
+    int badFileStatus = put(run.api, FILE, text(3, 1) + "rule unfinished per door {", true).status();
     run.history.add(new Entry.RulesEdited(apply(run.api, 2, 1), badFileStatus));
     Thread.sleep(run.workload.length().dividedBy(10));
     run.history.add(new Entry.RuleRevised(apply(run.api, 2, 2)));
@@ -75,15 +81,15 @@ final class RuleEdit {
   }
 
   private static String text(int edition, int revision) throws IOException {
-    try (InputStream in = requireNonNull(RuleEdit.class.getResourceAsStream("faultcheck.rules"))) {
+    try (InputStream in = requireNonNull(RuleEdit.class.getResourceAsStream(FILE))) {
       return new String(in.readAllBytes(), UTF_8)
           .replace("EDITION", Integer.toString(edition))
           .replace("REVISION", Integer.toString(revision));
     }
   }
 
-  private static Api.Answer put(Api api, String text, boolean fresh) throws InterruptedException {
-    Map<String, Object> request = Map.of("files", Map.of("faultcheck.rules", text), "fresh", fresh);
+  private static Api.Answer put(Api api, String file, String text, boolean fresh) throws InterruptedException {
+    Map<String, Object> request = Map.of("files", Map.of(file, text), "fresh", fresh);
     return api.insist("PUT", "/v1/rules", JsonMapper.shared().writeValueAsString(request));
   }
 }

@@ -16,6 +16,7 @@ final class Types {
   static final EventType ANSWER = EventType.named("answer").key("request");
   static final EventType LOCK = EventType.named("lock").key("door");
   static final EventType ENTER = EventType.named("enter").key("door");
+  static final EventType KNOCK = EventType.named("knock").key("door");
   static final EventType BADGE = EventType.named("badge").key("gate");
   static final EventType PASS = EventType.named("pass").key("gate");
   static final EventType ORDER = EventType.named("order").key("order");

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A destination that refuses every fifth notification. It asks for one rule's violations, which are
+ * A destination that refuses every fifth notification. It asks for two rules' verdicts, which are
  * few enough that notifications spell all of them out.
  */
 final class Webhook implements AutoCloseable {
@@ -48,21 +48,28 @@ final class Webhook implements AutoCloseable {
     try (exchange) {
       JsonNode body = JsonMapper.shared().readTree(exchange.getRequestBody());
       boolean refuse = ++requests % 5 == 0;
-      if (!refuse && body.path("topic").asString().equals("violations")) {
-        List<String> got = body.path("groups").findValuesAsString("id");
-        run.history.add(new Entry.Notified(got));
+      String topic = body.path("topic").asString();
+      if (!refuse && (topic.equals("violations") || topic.equals("suspects"))) {
+        List<String> got =
+            body.path("groups").findValues("verdicts").stream()
+                .flatMap(JsonNode::valueStream)
+                .map(verdict -> verdict.path("id").asString())
+                .toList();
+        run.history.add(
+            topic.equals("suspects") ? new Entry.NotifiedOfSuspects(got) : new Entry.Notified(got));
         ids.addAll(got);
       }
       exchange.sendResponseHeaders(refuse ? 503 : 200, -1);
     }
   }
 
-  /** Whether it has had a violation for each audit that was sent. */
+  /** Whether it has had every violation and suspect of its rules that any reader has. */
   boolean level() {
-    return ids.size()
-        >= History.only(Entry.Sent.class, run.history.entries()).stream()
-            .filter(event -> event.type().equals("audit"))
-            .count();
+    return History.only(Entry.Line.class, run.history.entries()).stream()
+        .filter(line -> Entry.Notified.RULES.stream().anyMatch(line.json()::contains))
+        .map(line -> JsonMapper.shared().readTree(line.json()))
+        .filter(v -> v.has("suspect") || v.path("verdict").asString().equals("violation"))
+        .allMatch(verdict -> ids.contains(verdict.path("id").asString()));
   }
 
   void remove() throws IOException, InterruptedException {

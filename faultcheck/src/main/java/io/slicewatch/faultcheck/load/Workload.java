@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param shared whether the cluster may have served runs that did not finish
  * @param webhook where to listen for notifications, which the nodes must reach
  * @param command the {@code slicewatch} command, if its {@code alerts} is to be a reader too
+ * @param scripts whether Python and Node send events too, through that command's agent
  */
 public record Workload(
     long seed,
@@ -23,11 +24,12 @@ public record Workload(
     Duration settle,
     boolean shared,
     InetSocketAddress webhook,
-    @Nullable Path command) {
+    @Nullable Path command,
+    boolean scripts) {
   /** The same again, with the next seed. */
   public Workload next(boolean shared) {
     return new Workload(
-        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command);
+        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command, scripts);
   }
 
   /** Whether this source is one that rules are made to wait for. */

@@ -1,5 +1,10 @@
 package io.slicewatch.faultcheck.local;
 
+import java.util.Set;
+import java.util.OptionalInt;
+import java.util.Comparator;
+import java.util.regex.Pattern;
+import io.slicewatch.faultcheck.load.Recorder;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
@@ -31,17 +36,34 @@ public final class LocalCluster implements AutoCloseable {
   public static final Duration SOURCE_WAIT = Duration.ofSeconds(12);
   private static final Duration RECOVERY = Duration.ofMinutes(2);
 
+  private static final Pattern VOUCH = Pattern.compile("slicewatch node vouch (\\d+)(?=[;\"])");
+
+  @FunctionalInterface
+  private interface StatusTest {
+    boolean passes(JsonNode status) throws IOException, InterruptedException;
+  }
+
   private final Path command;
   private final Path folder;
   private final int firstPort;
   private final String memory;
   private final @Nullable Network network;
+  private final @Nullable Shim shim;
+  private final @Nullable Disks disks;
+  private final Set<Harm.Means> means;
   private final Api api;
   private final Map<Integer, Process> members = new ConcurrentSkipListMap<>();
-  private final Thread onExit = new Thread(this::killAll);
+  private final Thread onExit =
+      new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly));
   private int newest;
 
-  public LocalCluster(Path command, Path folder, int firstPort, String memory, boolean partitions)
+  /** The node whose disk may have flipped bits that nobody has noticed. */
+  private OptionalInt damaged = OptionalInt.empty();
+
+  /** The node that is being drained, and so may stop by itself. */
+  private OptionalInt leaving = OptionalInt.empty();
+
+  public LocalCluster(Path command, Path folder, int firstPort, String memory, Set<Harm.Means> means)
       throws IOException, InterruptedException {
     this.command = command;
     this.folder = folder;
@@ -49,6 +71,10 @@ public final class LocalCluster implements AutoCloseable {
     this.memory = memory;
     // This builds the product if need be, so that no node's start has to.
     Commands.run(command.toString(), "--version");
+    this.means = Set.copyOf(means);
+    boolean partitions = means.contains(Harm.Means.PARTITIONS);
+    shim = means.contains(Harm.Means.SHIM) ? new Shim(folder) : null;
+    disks = means.contains(Harm.Means.DISKS) ? new Disks(folder) : null;
     network = partitions ? new Network(MOST_NODES) : null;
     if (partitions) {
       String hosts =
@@ -59,7 +85,7 @@ public final class LocalCluster implements AutoCloseable {
     api =
         new Api(
             IntStream.range(0, 3).mapToObj(this::address).collect(Collectors.joining(",")),
-            partitions ? folder.resolve("secrets/admin.credentials") : null);
+            partitions ? credentials("admin") : null);
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -89,15 +115,53 @@ public final class LocalCluster implements AutoCloseable {
     return new ArrayList<>(members.keySet());
   }
 
-  @Nullable Network network() {
-    return network;
+  boolean has(Harm.Means wanted) {
+    return means.contains(wanted);
+  }
+
+  Network network() {
+    return requireNonNull(network);
+  }
+
+  Shim shim() {
+    return requireNonNull(shim);
+  }
+
+  Disks disks() {
+    return requireNonNull(disks);
   }
 
   Path data(int node) {
-    return folder.resolve("node-" + node);
+    return (disks == null ? folder : disks.root(node)).resolve("node-" + node);
   }
 
-  void add() throws IOException {
+  Path credentials(String role) {
+    return folder.resolve("secrets/" + role + ".credentials");
+  }
+
+  OptionalInt damaged() {
+    return damaged;
+  }
+
+  void noteDamage(int node) {
+    damaged = OptionalInt.of(node);
+  }
+
+  /** Deletes the folder of a node that is down. */
+  void wipe(int node) throws IOException, InterruptedException {
+    Commands.run("rm", "-rf", data(node).toString());
+    flush(node);
+    damaged = damaged.equals(OptionalInt.of(node)) ? OptionalInt.empty() : damaged;
+  }
+
+  /** Keeps a later power cut from undoing what has been done to a node's folder. */
+  void flush(int node) throws IOException, InterruptedException {
+    if (disks != null) {
+      Commands.run("sync", "--file-system", disks.root(node).toString());
+    }
+  }
+
+  void add() throws IOException, InterruptedException {
     do {
       newest = (newest + 1) % MOST_NODES;
     } while (members.containsKey(newest));
@@ -105,7 +169,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a node on an empty folder. */
-  void join(int node) throws IOException {
+  void join(int node) throws IOException, InterruptedException {
     String others =
         members.keySet().stream()
             .filter(other -> other != node)
@@ -119,19 +183,26 @@ public final class LocalCluster implements AutoCloseable {
     List<String> words = new ArrayList<>(network == null ? List.of() : network.enter(node));
     words.addAll(List.of(command.toString(), "node", "--data=" + data(node)));
     words.addAll(List.of(options));
-    members.put(
-        node,
+    ProcessBuilder builder =
         new ProcessBuilder(words)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()))
-            .start());
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
+    builder.environment().putAll(shim == null ? Map.of() : shim.environment(node));
+    members.put(node, builder.start());
   }
 
   /** Sends one signal to these nodes at once. */
   void signal(String name, List<Integer> nodes) throws IOException, InterruptedException {
-    StringBuilder line = new StringBuilder("kill -" + name);
-    nodes.forEach(node -> line.append(' ').append(process(node).pid()));
-    Commands.run("bash", "-c", line.toString());
+    List<String> pids = new ArrayList<>();
+    for (int node : nodes) {
+      requireAlive(node);
+      if (process(node).isAlive()) {
+        pids.add(Long.toString(process(node).pid()));
+      }
+    }
+    if (!pids.isEmpty()) {
+      Commands.run("bash", "-c", "kill -" + name + " " + String.join(" ", pids));
+    }
     if (name.equals("KILL")) {
       for (int node : nodes) {
         process(node).waitFor();
@@ -139,60 +210,131 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Drains a node, and then kills it and deletes its folder. */
-  void drain(int node) throws IOException, InterruptedException {
-    String id = describe(status(), node).path("id").asString();
-    Commands.run(api.asClient(new ProcessBuilder(command.toString(), "node", "drain", id)));
+  /** Waits for a node to stop by itself, tells whether it did, and otherwise kills it. */
+  boolean endsSoon(int node) throws InterruptedException {
+    boolean hasEnded = process(node).waitFor(RECOVERY);
+    process(node).destroyForcibly().waitFor();
+    return hasEnded;
+  }
+
+  /** Drains a node while something else happens, and then kills it and deletes its folder. */
+  void drain(int node, Recorder.Task meanwhile) throws IOException, InterruptedException {
+    String id = idOf(node);
+    operate("node", "drain", "--no-wait", id);
+    leaving = OptionalInt.of(node);
+    meanwhile.run();
+    await("node " + node + " has not left", status -> hasLeft(status, id));
+    leaving = OptionalInt.empty();
+    forget(node);
+  }
+
+  /** Removes a member that will not return. */
+  void remove(String id) throws IOException, InterruptedException {
+    operate("node", "drain", id);
+  }
+
+  /** Kills a node, and has neither its folder nor its address used any more. */
+  void forget(int node) throws IOException, InterruptedException {
     process(node).destroyForcibly().waitFor();
     members.remove(node);
-    Commands.run("rm", "-rf", data(node).toString());
+    wipe(node);
     api.advertise(members.keySet().stream().limit(3).map(this::address).toList());
+  }
+
+  /** Vouches for each disk that status names, as an operator does who knows it to be current. */
+  void vouchUntilReady() throws IOException, InterruptedException {
+    await(
+        "not ready, with every vouch that status asks for",
+        status -> {
+          List<String> asked =
+              VOUCH.matcher(status.path("waits").toString()).results().map(r -> r.group(1)).toList();
+          for (String id : Set.copyOf(asked)) {
+            operate("node", "vouch", id);
+          }
+          return asked.isEmpty() && status.path("ready").asBoolean(false);
+        });
+  }
+
+  String idOf(int node) throws InterruptedException {
+    return describe(status(), node).path("id").asString();
+  }
+
+  boolean isReady(int node) throws InterruptedException {
+    return api.get(address(node), "/readyz").status() == 200;
   }
 
   /** The member that leads the controller, or else the first. */
   int leader() throws InterruptedException {
     JsonNode status = status();
+    return member(status, status.path("leader"));
+  }
+
+  /** The primary of the verdict log or of the busiest lane, or else the first member. */
+  int primary(boolean ofVerdicts) throws InterruptedException {
+    JsonNode status = status();
+    JsonNode busiest =
+        status
+            .path("lanes")
+            .valueStream()
+            .max(Comparator.comparingLong(lane -> lane.path("accepted").asLong(0)))
+            .orElse(MissingNode.getInstance());
+    return member(status, (ofVerdicts ? status.path("verdict_log") : busiest).path("nodes").path(0));
+  }
+
+  private int member(JsonNode status, JsonNode id) {
     return members.keySet().stream()
-        .filter(node -> describe(status, node).path("id").equals(status.path("leader")))
+        .filter(node -> describe(status, node).path("id").equals(id))
         .findFirst()
         .orElse(members().getFirst());
   }
 
+  private static boolean hasLeft(JsonNode status, String id) {
+    return status.path("ready").asBoolean(false)
+        && status.path("nodes").valueStream().noneMatch(n -> n.path("id").asString().equals(id));
+  }
+
+  private void operate(String... words) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command.toString());
+    builder.command().addAll(List.of(words));
+    Commands.run(api.asClient(builder));
+  }
+
   /** Waits until every member is up, and status lists no waits but those for slow clients. */
   void awaitHealth() throws IOException, InterruptedException {
+    await(
+        "not well",
+        status ->
+            Api.isWell(status) && members.keySet().stream().allMatch(node -> isUp(status, node)));
+  }
+
+  /** Waits until three statuses in a row pass a test. */
+  private void await(String otherwise, StatusTest test) throws IOException, InterruptedException {
     long limitNs = System.nanoTime() + RECOVERY.toNanos();
     for (int calm = 0; calm < 3; ) {
       for (int node : members.keySet()) {
-        if (!process(node).isAlive()) {
-          List<String> lines = Files.readAllLines(log(node));
-          throw new IOException(
-              "node "
-                  + node
-                  + " exited: "
-                  + lines.subList(Math.max(0, lines.size() - 3), lines.size()));
-        }
+        requireAlive(node);
       }
       Thread.sleep(300);
       JsonNode status = status();
-      boolean well =
-          status.path("ready").asBoolean(false)
-              && status.path("waits").valueStream().allMatch(LocalCluster::isForClients)
-              && members.keySet().stream().allMatch(node -> isUp(status, node));
-      calm = well ? calm + 1 : 0;
-      boolean overdue = !well && System.nanoTime() - limitNs > 0;
+      boolean passes = test.passes(status);
+      calm = passes ? calm + 1 : 0;
+      boolean overdue = !passes && System.nanoTime() - limitNs > 0;
       if (calm == 3 || overdue) {
         Files.writeString(folder.resolve("statuses.jsonl"), status + "\n", CREATE, APPEND);
       }
       if (overdue) {
         throw new IOException(
-            "not well after " + RECOVERY + ", with waits " + status.path("waits"));
+            otherwise + " after " + RECOVERY + ", with waits " + status.path("waits"));
       }
     }
   }
 
-  private static boolean isForClients(JsonNode wait) {
-    return Workload.isSlowOnPurpose(wait.path("source").asString(""))
-        || wait.path("reason").asString().contains("waits for HTTP clients");
+  private void requireAlive(int node) throws IOException {
+    if (!process(node).isAlive() && !leaving.equals(OptionalInt.of(node))) {
+      List<String> lines = Files.readAllLines(log(node));
+      throw new IOException(
+          "node " + node + " exited: " + lines.subList(Math.max(0, lines.size() - 3), lines.size()));
+    }
   }
 
   private boolean isUp(JsonNode status, int node) {
@@ -220,7 +362,10 @@ public final class LocalCluster implements AutoCloseable {
         .orElse(MissingNode.getInstance());
   }
 
-  private void startEmpty(int node, String... how) throws IOException {
+  private void startEmpty(int node, String... how) throws IOException, InterruptedException {
+    if (disks != null) {
+      disks.provide(node);
+    }
     List<String> options = new ArrayList<>(List.of(how));
     options.addAll(
         List.of(
@@ -230,16 +375,16 @@ public final class LocalCluster implements AutoCloseable {
             "--memory=" + memory));
     if (network != null) {
       options.add("--host=" + Network.host(node));
-      options.add("--credentials=" + folder.resolve("secrets/node.credentials"));
+      options.add("--credentials=" + credentials("node"));
     }
     start(node, options.toArray(String[]::new));
   }
 
-  private String address(int node) {
+  String address(int node) {
     return (network == null ? "127.0.0.1" : Network.host(node)) + ":" + (firstPort + node);
   }
 
-  private Path log(int node) {
+  Path log(int node) {
     return folder.resolve("node-" + node + ".log");
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.faultcheck.local;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,10 +18,11 @@ final class Network implements AutoCloseable {
   /** Stands for this process, where the clients run, in place of a node's index. */
   static final int CLIENTS = -1;
 
-  private record Link(int from, int to) {}
+  /** A command that undoes a fault, and the namespace to run it in. */
+  private record Mend(int node, String command) {}
 
   private final List<Process> holders = new ArrayList<>();
-  private final List<Link> cuts = new ArrayList<>();
+  private final Set<Mend> mends = new LinkedHashSet<>();
 
   Network(int nodes) throws IOException, InterruptedException {
     if (Files.readAllLines(Path.of("/proc/self/net/route")).size() > 1) {
@@ -54,14 +57,30 @@ final class Network implements AutoCloseable {
 
   void cut(int from, int to) throws IOException, InterruptedException {
     ip(from, "neigh replace " + host(to) + " lladdr 02:00:00:00:00:01 dev eth0 nud permanent");
-    cuts.add(new Link(from, to));
+    mends.add(new Mend(from, "ip neigh del " + host(to) + " dev eth0"));
+  }
+
+  /** Has a node lose those packets of other nodes that a condition of {@code nft} holds for. */
+  void drop(int node, String condition) throws IOException, InterruptedException {
+    run(node, "nft add table ip faults");
+    run(node, "nft add chain ip faults in { type filter hook input priority 0 ; }");
+    run(
+        node,
+        "nft add rule ip faults in iif eth0 ip saddr != %s %s drop"
+            .formatted(host(CLIENTS), condition));
+    mends.add(new Mend(node, "nft delete table ip faults"));
+  }
+
+  void throttle(int node) throws IOException, InterruptedException {
+    run(CLIENTS, "tc qdisc add dev to" + node + " root tbf rate 2mbit burst 64k latency 400ms");
+    mends.add(new Mend(CLIENTS, "tc qdisc del dev to" + node + " root"));
   }
 
   void heal() throws IOException, InterruptedException {
-    for (Link link : cuts) {
-      ip(link.from(), "neigh del " + host(link.to()) + " dev eth0");
+    for (Mend mend : mends) {
+      run(mend.node(), mend.command());
     }
-    cuts.clear();
+    mends.clear();
   }
 
   private void bringUp(int node) throws IOException, InterruptedException {
@@ -71,8 +90,12 @@ final class Network implements AutoCloseable {
   }
 
   private void ip(int node, String arguments) throws IOException, InterruptedException {
+    run(node, "ip " + arguments);
+  }
+
+  private void run(int node, String command) throws IOException, InterruptedException {
     List<String> words = new ArrayList<>(enter(node));
-    words.addAll(List.of(("ip " + arguments).split(" ", -1)));
+    words.addAll(List.of(command.split(" ", -1)));
     Commands.run(new ProcessBuilder(words));
   }
 

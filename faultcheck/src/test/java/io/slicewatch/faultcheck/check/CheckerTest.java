@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Question;
 import io.slicewatch.faultcheck.history.Span;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants one mistake at a time in a right history, and requires the checker to name it. */
@@ -80,6 +82,34 @@ class CheckerTest {
     assertThat(Checker.check(story.history()).broken()).isEmpty();
   }
 
+  @Test
+  void aPostThatCouldReachNoNodeHappensWhenItDoes() {
+    Story story = new Story();
+    story.violation("ship", "shipped", "r-delayed", "not shipped", 6500);
+    story.entries.add(new Entry.ClientsCutOff(8001, 9000));
+    assertThat(Checker.check(story.history()).broken()).contains(Promise.DELAYS_BLAME_NOBODY);
+    story.entries.add(new Entry.ClientsCutOff(3000, 7000));
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  @Test
+  void onlyASuspensionExplainsAClockGapOfPosts() {
+    Story story = new Story();
+    story.doubt("x", "quoted", "", 8000, "clock");
+    story.entries.add(new Entry.Suspended(1000, 6000));
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+    story.entries.add(new Entry.Suspended(8000, 9000));
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Question.class)
+  void eachQuestionHasAWrongAnswer(Question question) {
+    Story story = new Story();
+    story.entries.add(new Entry.Asked(question, question.name().contains("_TOKEN") ? "200 200" : "true"));
+    assertThat(Checker.check(story.history()).broken()).hasSize(1);
+  }
+
   private static Story withPassAt(long timeMs) {
     Story story = new Story();
     story.sent("pass", "", "r-edge", 0, timeMs);
@@ -98,7 +128,9 @@ class CheckerTest {
     "wrongAboutGaps",
     "wrongAboutRaces",
     "wrongReads",
-    "wrongAnswers"
+    "wrongAnswers",
+    "wrongAboutRequests",
+    "wrongProgress"
   })
   void aPlantedMistakeBreaksItsPromise(String mistake, Promise promise, Consumer<Story> plant) {
     Story story = new Story();
@@ -339,6 +371,67 @@ class CheckerTest {
         added("twins that differ", Promise.TWINS_AGREE, new Entry.Digests("a", 10, 1)),
         added("a cluster that stays down", Promise.RECOVERS_UNAIDED, new Entry.Stuck("waits")),
         plant("a history with no end", Promise.RECOVERS_UNAIDED, s -> s.entries.removeLast()));
+  }
+
+  static Stream<Arguments> wrongAboutRequests() {
+    return Stream.of(
+        plant(
+            "a line that is taken beside a bad one",
+            Promise.BAD_POSTS_ARE_REFUSED,
+            s -> s.violation("x", "alarmed", "r-beside-a-bad-line", "alarm", 1000)),
+        plant(
+            "a line that is lost beside a wild tag",
+            Promise.BAD_POSTS_ARE_REFUSED,
+            s -> s.verdicts.remove("alarm")),
+        plant("a refusal that is no gap", Promise.DROPS_ARE_REPORTED, s -> s.verdicts.remove("refusal")),
+        plant(
+            "a suspect that no destination hears of",
+            Promise.WEBHOOKS_ARE_NOTIFIED,
+            s -> s.entries.removeIf(Entry.NotifiedOfSuspects.class::isInstance)),
+        plant("a knock that an edit loses", Promise.NO_LOST_ALERT, s -> s.verdicts.remove("knock 2")),
+        plant(
+            "a new wording that makes doubt",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.doubt("x", "reworded", "", 3000)),
+        plant(
+            "a wording before its edit",
+            Promise.RULES_CHANGE_AT_ONE_TIME,
+            s -> s.violation("knock 1", "reworded", "r-k1", "wording 1", 1500)),
+        plant(
+            "a wording after the next is in force",
+            Promise.RULES_CHANGE_AT_ONE_TIME,
+            s -> s.entries.add(new Entry.Reworded(2, Story.span(3100, 3200)))),
+        plant(
+            "wordings that interleave",
+            Promise.RULES_CHANGE_AT_ONE_TIME,
+            s -> s.violation("knock 4", "reworded", "r-k4", "wording 0", 2600)),
+        plant(
+            "an old text that does not say so",
+            Promise.RULES_CHANGE_AT_ONE_TIME,
+            s -> s.mark("old", "old_text", false)),
+        plant(
+            "a withdrawal of another slice's violation",
+            Promise.STABLE_IDS,
+            s -> s.mark("lost", "withdraws", "timeout")));
+  }
+
+  static Stream<Arguments> wrongProgress() {
+    return Stream.of(
+        added(
+            "cluster time that loses 20 ms",
+            Promise.TIME_RUNS_TRUE,
+            new Entry.Clocked(Story.span(9000, 9000), Story.span(9491, 9493))),
+        added(
+            "a stall that status does not explain",
+            Promise.STATUS_IS_TRUE,
+            new Entry.Lagged(4000, 21_000, false)),
+        plant(
+            "alerts that wait until a lone fault ends",
+            Promise.ALERTS_GO_ON,
+            s -> {
+              s.seenMs = 27_000;
+              s.entries.add(new Entry.Survivable("a cut", 0, 26_000));
+            }));
   }
 
   private static Arguments added(String mistake, Promise promise, Entry entry) {

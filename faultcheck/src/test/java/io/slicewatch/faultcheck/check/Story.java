@@ -4,6 +4,7 @@ import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Question;
 import io.slicewatch.faultcheck.history.Span;
 import io.slicewatch.faultcheck.history.Times;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Story {
   final Map<String, String> verdicts = new LinkedHashMap<>();
   Consumer<List<String>> follower = _ -> {};
   String followerName = "f";
+  long seenMs = 9900;
   Consumer<List<String>> lister = _ -> {};
 
   Story() {
@@ -56,10 +58,13 @@ final class Story {
     sent("enter", "", "r-old", 0, 3000);
     sent("enter", "", "r-new", 0, 3000);
     violation("old", "edited", "r-old", "edition 1", 3000);
+    mark("old", "old_text", true);
     violation("new", "edited", "r-new", "edition 2", 3000);
     entries.add(new Entry.Notified(List.of("audit")));
     tellOfGaps();
     tellOfRaces();
+    tellOfRequests();
+    tellOfProgress();
     entries.add(new Entry.Digests("a", 10, 0));
     entries.add(new Entry.Fault("pause", 7000, 9000, true));
     entries.add(new Entry.Acknowledged("r-s", 7500, 9800));
@@ -127,6 +132,46 @@ final class Story {
     violation("tagged", "ends_with_account", "r-d r-tagged", "open after the close", 3000);
   }
 
+  private void tellOfRequests() {
+    entries.add(new Entry.Asked(Question.A_BAD_LINE, "400 2"));
+    entries.add(new Entry.Asked(Question.A_NODE_OUTLIVES_A_FAILED_SYNC, "false"));
+    entries.add(new Entry.Asked(Question.A_READ_TOKEN, "200 403"));
+    sent("alarm", "", "r-beside-a-bad-line", 0, 1000);
+    sent("alarm", "", "r-taken", 1, 2000);
+    sent("alarm", "", "r-wild", 0, 2000);
+    sent("alarm", "", "r-unanswered", -1, 3000);
+    violation("alarm", "alarmed", "r-taken", "alarm", 2000);
+    doubt("refusal", "alarmed", "", 2000);
+    doubt("wild", "alarmed", "r-wild", 2000);
+    mark("wild", "suspect", true);
+    entries.add(new Entry.Notified(List.of("alarm")));
+    entries.add(new Entry.NotifiedOfSuspects(List.of("wild")));
+
+    entries.add(new Entry.Reworded(1, span(2000, 3000)));
+    for (int second : List.of(1, 2, 3)) {
+      sent("knock", "", "r-k" + second, 0, second * 1000L + 500);
+      violation(
+          "knock " + second, "reworded", "r-k" + second, "wording " + second / 2, second * 1000L + 500);
+    }
+    sent("knock", "", "r-k4", 0, 2600);
+    violation("knock 4", "reworded", "r-k4", "wording 1", 2600);
+  }
+
+  private void tellOfProgress() {
+    entries.add(new Entry.Clocked(span(0, 0), span(500, 502)));
+    entries.add(new Entry.Clocked(span(8000, 8000), span(8511, 8513)));
+    entries.add(new Entry.Lagged(1000, 40_000, true));
+    entries.add(new Entry.Lagged(2000, 41_000, false));
+    entries.add(new Entry.Lagged(3000, 100, false));
+    entries.add(new Entry.Survivable("a cut", -20_000, 10_000));
+  }
+
+  /** Adds a member to a verdict. */
+  void mark(String id, String member, Object value) {
+    ObjectNode json = (ObjectNode) JsonMapper.shared().readTree(verdicts.get(id));
+    verdicts.put(id, json.putPOJO(member, value).toString());
+  }
+
   private void hold(String key, String source, long timeMs) {
     entries.add(new Entry.Sent("hold", "r-d", key, 0, span(timeMs, timeMs), false, source, 0));
     sent("capture", "", key, 0, 4000);
@@ -137,7 +182,7 @@ final class Story {
     entries.add(new Entry.Arrived(type, key, span(arrivedMs, arrivedMs)));
   }
 
-  private static Span span(long fromMs, long untilMs) {
+  static Span span(long fromMs, long untilMs) {
     return new Span(fromMs * MILLISECOND, untilMs * MILLISECOND);
   }
 
@@ -184,7 +229,7 @@ final class Story {
     List<String> lines = Stream.concat(seen.stream(), listed.stream()).distinct().toList();
     lines.forEach(json -> history.add(new Entry.Line(lines.indexOf(json), json)));
     seen.forEach(json ->
-        history.add(new Entry.Seen(followerName, 9900, 9900 * MILLISECOND, lines.indexOf(json))));
+        history.add(new Entry.Seen(followerName, seenMs, seenMs * MILLISECOND, lines.indexOf(json))));
     history.add(new Entry.Listed("a", listed.stream().map(lines::indexOf).toList()));
     return history;
   }

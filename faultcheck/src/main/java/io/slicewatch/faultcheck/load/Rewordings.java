@@ -1,0 +1,45 @@
+package io.slicewatch.faultcheck.load;
+
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Span;
+import java.io.IOException;
+
+/** An operator who edits a rule's message every few seconds, so that edits meet every fault. */
+final class Rewordings {
+  private static final String FILE = "faultcheck-reworded.rules";
+  private static final String TEXT =
+      """
+      event knock(door: key)
+      rule reworded per door { state start { on knock fail "wording %d" } }
+      """;
+
+  private final Run run;
+  private final Source knocker;
+
+  Rewordings(Run run) throws IOException, InterruptedException {
+    this.run = run;
+    RuleEdit.apply(run.api, FILE, TEXT.formatted(0), true);
+    knocker = run.connect("knocker", Types.KNOCK);
+    knocker.emitter.connected().join();
+  }
+
+  /** A try that got no answer may have been applied, so only a span is known. */
+  void edit() throws IOException, InterruptedException {
+    for (int wording = 1; run.playing(); wording++) {
+      Thread.sleep(4000);
+      long beforeNs = knocker.emitter.clusterTimeNs() - knocker.emitter.stats().clockErrorNs();
+      long effectiveNs = RuleEdit.apply(run.api, FILE, TEXT.formatted(wording), false);
+      run.history.add(
+          new Entry.Reworded(wording, new Span(Math.min(beforeNs, effectiveNs), effectiveNs)));
+    }
+  }
+
+  void knock() throws InterruptedException {
+    for (long door = 0; run.playing(); door++) {
+      String key = run.name("k" + door);
+      run.sent("knock", key, 0, knocker.emit(knocker.event(Types.KNOCK).set("door", key)));
+      Thread.sleep(100);
+    }
+    run.close(knocker);
+  }
+}
