@@ -39,12 +39,17 @@ out now lingers too, if the edit changed its lines. With `--fresh` there is no p
 
 **Tests.** `RuleEditsTest`, from `aTotalThatIsNeverReset...` to `aRoundThatOwesNothing...`, and `EditsKeepTheirPromiseTest` ([S5](S5-loosened-oracles.md)).
 
-A lingering instance at first ended with its first suspect, so the key's next failures had no verdict. It now goes on, in states of its own ([N171](N171-edit-shifts-a-keys-rounds.md)). Two cases of `RuleEditsTest` demanded a single suspect where
-two steps break both texts. They now demand the exact steps.
+A lingering instance at first ended with its first suspect, so the key's next failures had no verdict. It now goes on, in states of its own ([N171](N171-edit-shifts-a-keys-rounds.md)). Two cases of `RuleEditsTest` demanded a single suspect, and that the old text then stops.
+That left a step that breaks both texts with no verdict: in the burst the suspect came a step too early, and in the total the second failure had none. They now demand the exact steps.
 
 **Cost.** After a limit is raised by a change, a key that was live gets a suspect at each step over the old one, until the new text is in step. For a total that is never reset that is for ever, unless the change is `--fresh`.
 
-**Left.** A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
+**Left.** Two things, each with a test that is expected to fail.
+
+A live key that is over the old limit of a total with no reset gets suspects for ever, though it keeps the new text, and the old text never stops (`RuleEditsTest.aKeyThatKeepsARaisedTotalWithNoResetLeavesTheOldText`).
+That is the price of the fix above, and was one suspect before it. The new text would need the old total, which nothing carries over. Dismissing the `past` gap does not end it. Removing the rule and adding it again does.
+
+A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
 
 No design can know which keys those are. Take a limit of 2 in any 5 s that becomes 5 in all. One key had three events last year, and another none. Nothing stored differs. Three events now break both texts for the first, and keep the new
 text for the second. The only way to tell of the first is to have the old text judge every key, for as long as the new text remembers, which here is for ever. That was measured on the test's 2,222 edits. Of 8,053 steps

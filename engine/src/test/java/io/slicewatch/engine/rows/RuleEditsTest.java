@@ -8,6 +8,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -271,8 +272,41 @@ class RuleEditsTest {
         .extracting(verdict -> Long.toString(verdict.timeNs() / SECOND))
         .containsExactly(seconds.split(" "));
     rig.advance(60 * SECOND);
-    // The last new text never forgets the events that it has missed.
-    assertThat(rig.engine.holdsNothing(0)).isEqualTo(after.contains("in any"));
+    if (after.contains("in any")) {
+      assertThat(rig.engine.holdsNothing(0)).isTrue();
+    }
+  }
+
+  /** The new text never forgets the event that it has missed, so the old one never stops. */
+  @Test
+  @KnownBug("V37")
+  void aKeyThatKeepsARaisedTotalWithNoResetLeavesTheOldText() {
+    Rig rig = start("expect a at most once");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect a at most 100 times", Set.of("a"));
+    IntStream.rangeClosed(3, 10).forEach(second -> emit(rig, second, "a", 0));
+    rig.advance(60 * SECOND);
+
+    assertThat(rig.verdicts).filteredOn(Verdict::suspect).hasSizeLessThan(2);
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aTimerMayTakeABusyKeyToALingeringStateBetweenTwoOfItsEvents() {
+    String rule =
+        """
+        state start { on a -> brief  on c -> held }
+        state brief { on b -> done  on c fail "c"  after 50ms -> done }
+        state held  { on b -> done  after %s fail "too long" -> done }
+        """;
+    Rig rig = start(rule.formatted("12s"));
+    rig.emit(SECOND, "c", "k", "y");
+    edit(rig, 2, rule.formatted("13s"), Set.of("a", "b", "c"));
+    rig.emit(2 * SECOND - 1, "a", "k", "x", "n", 0L);
+    emit(rig, 3, "b", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).contains("[y] 13 too long");
   }
 
   @ParameterizedTest
