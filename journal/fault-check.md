@@ -170,3 +170,13 @@ with keys, bad posts, Python and Node, a moving hot key, and checks of true time
 | `all` uses eight clusters | One that is stuck does not hide the other faults, and a history stays small |
 
 Faults of clients' hosts were left out. They need clients in processes of their own, and a history that is joined from several.
+
+Each new fault was run at least once, in batches of six to eight on four shared cores at 1,000 or 2,000 events a second. `all` itself has not been run from end to end.
+
+| What showed | Outcome |
+|---|---|
+| A node with a boot ID of its own adopted clients' spools, and made `died` gaps | A mistake of the check. Such nodes now have their own spool folder |
+| A source that started while clients could not reach a node was late | Allowed. It now waits to be watched during those faults |
+| A suspended node made `clock` gaps of the posts in it, which ended every exact count | Allowed. Counters now avoid that node, and the shop's gap needs a suspension |
+| Once, a client's first post without a time got 200 and was a `late` gap, with no fault | Not followed up. It looks like [N72](bugs/N72-first-post-called-late.md) |
+| With every client, `LocalFaultsTest` overloaded two cores and failed. So did two clusters on four | The test keeps the clients that it had. In that run `status` twice showed a lag of over 80 s and no wait for the cluster, which was not followed up |

@@ -87,7 +87,7 @@ public final class Main {
           shared,
           webhook,
           command,
-          scripts);
+          scripts ? Workload.Clients.ALL_AND_SCRIPTS : Workload.Clients.ALL);
     }
   }
 

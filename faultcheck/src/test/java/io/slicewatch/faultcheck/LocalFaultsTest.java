@@ -46,7 +46,7 @@ class LocalFaultsTest {
             false,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             COMMAND,
-            false);
+            Workload.Clients.BASIC);
     try (History history = new History(file);
         LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));

@@ -37,7 +37,9 @@ final class Inspector {
           .filter(line -> line.startsWith(MISMATCHES))
           .map(line -> (long) Double.parseDouble(line.substring(MISMATCHES.length())))
           .forEach(n -> run.history.add(new Entry.Digests(node, System.currentTimeMillis(), n)));
-      noteLag(run, run.api.get(node, "/v1/status"));
+      if (!run.workload.isBasic()) {
+        noteLag(run, run.api.get(node, "/v1/status"));
+      }
       Thread.sleep(1000);
     }
   }

@@ -119,7 +119,7 @@ final class Payments {
 
   private void everySecond(long second) throws InterruptedException {
     probe(hot);
-    hot = (int) (second / HOT_SECONDS % COUNTERS);
+    hot = run.workload.isBasic() ? 0 : (int) (second / HOT_SECONDS % COUNTERS);
     if (second % 2 == 0) {
       close(anySource(), name + "-hot" + hot);
     }

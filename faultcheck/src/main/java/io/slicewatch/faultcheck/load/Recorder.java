@@ -56,7 +56,7 @@ public final class Recorder {
                 readers.alerts(command, "--follow", "--show-cursor"));
     try (Webhook webhook = new Webhook(run);
         Scripts scripts =
-            command != null && run.workload.scripts() ? new Scripts(run, command) : null) {
+            command != null && run.workload.clients() == Workload.Clients.ALL_AND_SCRIPTS ? new Scripts(run, command) : null) {
       commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
       watchers.add(start("clock errors", () -> watchClock(clock.emitter)));
@@ -68,7 +68,7 @@ public final class Recorder {
       Shop shop = new Shop(run);
       Vanisher vanisher = new Vanisher(run);
       Overflow overflow = new Overflow(run);
-      Rewordings rewordings = new Rewordings(run);
+      Rewordings rewordings = run.workload.isBasic() ? null : new Rewordings(run);
       long beganMs = System.currentTimeMillis();
       run.history.add(
           new Entry.Began(
@@ -84,9 +84,12 @@ public final class Recorder {
       writers.add(start("shipments", shop::postShipments));
       writers.add(start("vanishing sources", vanisher::play));
       writers.add(start("overflowing source", overflow::play));
+      if (rewordings != null) {
+writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
       writers.add(start("rewordings", rewordings::edit));
       writers.add(start("knocks", rewordings::knock));
       writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
+      }
       if (scripts != null) {
         writers.add(start("scripts", scripts::play));
       }
@@ -156,7 +159,6 @@ public final class Recorder {
     for (String name : List.of("poster-a", "poster-b")) {
       writers.add(start(name, new Poster(run, name, Posts.Choice.RANDOM)::count));
     }
-    writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
     writers.add(start("relay", new Poster(run, "relay", Posts.Choice.RANDOM)::relay));
     writers.add(start("batons", () -> Batons.play(run)));
     writers.add(start("straggler", () -> Straggler.play(run)));

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param shared whether the cluster may have served runs that did not finish
  * @param webhook where to listen for notifications, which the nodes must reach
  * @param command the {@code slicewatch} command, if its {@code alerts} is to be a reader too
- * @param scripts whether Python and Node send events too, through that command's agent
  */
 public record Workload(
     long seed,
@@ -25,11 +24,25 @@ public record Workload(
     boolean shared,
     InetSocketAddress webhook,
     @Nullable Path command,
-    boolean scripts) {
+    Clients clients) {
+  /** Which clients play. */
+  public enum Clients {
+    /** As few as two cores can serve, beside three nodes. */
+    BASIC,
+    /** Also keyed and bad posts, rewordings, a hot key that moves, and a watch on the lag. */
+    ALL,
+    /** Also Python and Node, through the command's agent. */
+    ALL_AND_SCRIPTS
+  }
+
+  boolean isBasic() {
+    return clients == Clients.BASIC;
+  }
+
   /** The same again, with the next seed. */
   public Workload next(boolean shared) {
     return new Workload(
-        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command, scripts);
+        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command, clients);
   }
 
   /** Whether this source is one that rules are made to wait for. */

@@ -69,7 +69,7 @@ public final class Nemesis {
       int node =
           switch (random.nextInt(3)) {
             case 0 -> cluster.leader();
-            case 1 -> cluster.primary(random.nextInt(3) == 0);
+            case 1 -> cluster.primary(others.getFirst() % 3 == 0);
             default -> others.getFirst();
           };
       if (harm.endsProcess() && !harm.sparesNobody()) {
