@@ -54,7 +54,7 @@ public final class Nemesis {
         deck.addAll(harms);
         Collections.shuffle(deck, random);
       }
-      if (!inflict(deck.removeLast(), history)) {
+      if (!inflict(deck.removeLast(), random.nextBoolean(), history)) {
         return;
       }
       Thread.sleep(random.nextLong(2000));
@@ -63,15 +63,21 @@ public final class Nemesis {
 
   /** Does one fault, undoes it, and returns whether the cluster got well. */
   public boolean inflict(Harm harm, History history) throws InterruptedException {
+    return inflict(harm, false, history);
+  }
+
+  /** With {@code seeksPrimary}, a victim that is not the leader is the primary of a busy log. */
+  private boolean inflict(Harm harm, boolean seeksPrimary, History history)
+      throws InterruptedException {
     try {
       List<Integer> others = cluster.members();
       Collections.shuffle(others, random);
-      int node =
-          switch (random.nextInt(3)) {
-            case 0 -> cluster.leader();
-            case 1 -> cluster.primary(others.getFirst() % 3 == 0);
-            default -> others.getFirst();
-          };
+      int node = others.getFirst();
+      if (random.nextInt(3) == 0) {
+        node = cluster.leader();
+      } else if (seeksPrimary) {
+        node = cluster.primary(random.nextInt(3) == 0);
+      }
       if (harm.endsProcess() && !harm.sparesNobody()) {
         others.removeAll(List.of(spared));
         node = node == spared ? others.getFirst() : node;
