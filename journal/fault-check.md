@@ -180,3 +180,5 @@ Each new fault was run at least once, in batches of six to eight on four shared 
 | A suspended node made `clock` gaps of the posts in it, which ended every exact count | Allowed. Counters now avoid that node, and the shop's gap needs a suspension |
 | Once, a client's first post without a time got 200 and was a `late` gap, with no fault | Not followed up. It looks like [N72](bugs/N72-first-post-called-late.md) |
 | With every client, `LocalFaultsTest` overloaded two cores and failed. So did two clusters on four | The test keeps the clients that it had. In that run `status` twice showed a lag of over 80 s and no wait for the cluster, which was not followed up |
+
+With the old clients but a lane's primary as the victim of the empty disk, that test took over 90 s to recover on two cores that others used too, where it usually takes 20 s. The cause was not found. The test keeps its old victims.
