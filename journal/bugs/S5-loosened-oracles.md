@@ -11,7 +11,7 @@ State: partly fixed
 | After any fault of a node's clock, a lost event's gap could lie anywhere earlier, and its slice could have false violations | Both exemptions are gone |
 | A wrong clock excused a gap from the start of the run | It reaches back by that clock's error |
 | One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
-| A step could be both the scout's violation and a suspect | No seed is excused from `SCOUT_AGREES`, but that was redefined. It fails only if the suspect is stored after the violation, and so allows what is left of [V23](V23-violation-or-suspect-by-chance.md) |
+| A step could be both the scout's violation and a suspect | `SCOUT_AGREES` fails if any copy publishes both. The seeds that `seeds.csv` excuses from it show what is left of [V23](V23-violation-or-suspect-by-chance.md) |
 | Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
 | `RacesPropertyTest` gave all events one bound in rules that store times | Gone. `StoredTimes` has made it needless, and 2,500 seeds pass without it |
 | Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |
@@ -38,12 +38,18 @@ the whole trace, with no handover. A step of a live instance that breaks both mu
 A second such review found that this check let one failure pay for many violations, and dropped a key once its old instance had ended. Its stricter form shows N172,
 [N171](N171-edit-shifts-a-keys-rounds.md) and what is left of V37, and found [N140](N140-failure-again-after-an-edit.md).
 
+Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N156-partly-late-reader-fails.md) and [N230](N230-overflow-in-a-race.md):
+
+| What was loose | Now |
+|---|---|
+| A partly late event excused the rest of its slice, and its gap's cluster time was compared with true time | One that changes no instance excuses only its own failure, and no withdrawal. The times are converted |
+| `EveryTruthPropertyTest` excused any violation in a slice with an overflow | Gone |
+| It demanded no proof through an event that changes nothing | It does, but for an untagged reader |
+
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
 **Left.**
 
-- Seed 63000155 has a suspect where the oracle demands a violation. That is [N130](N130-proofs-through-readers.md).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
-- `RuleJudge.firstPartlyLateNs` compares a gap's cluster time with true time, which can misjudge under wrong clocks, and one such event excuses the rest of its slice.
-- `faultcheck`'s failing of a lawful mass loss was not looked at.
+- `faultcheck` once failed a lawful mass loss of 1,107 drops. Reading its check did not show why, and it was not reproduced.

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
@@ -59,13 +60,6 @@ final class EveryTruthPropertyTest {
         .filter(Verdict::isViolation)
         .map(EveryTruthPropertyTest::finding)
         .toList();
-  }
-
-  /** An overflow freezes its instance and its copies, even in steps that are taken to commute. */
-  private static boolean isFrozen(Slice slice, List<Finding> findings) {
-    return findings.stream()
-        .filter(each -> !each.isViolation() && each.rule().equals(slice.rule))
-        .anyMatch(each -> slice.binding.entrySet().containsAll(each.binding().entrySet()));
   }
 
   private static RuleVersion ruleOf(RacedTrace trace, Slice slice) {
@@ -144,9 +138,6 @@ final class EveryTruthPropertyTest {
       Map<Slice, List<Finding>> truly = bySlice(findings);
       bySlice(violations(verdicts))
           .forEach((slice, violations) -> {
-            if (isFrozen(slice, findings)) {
-              return;
-            }
             List<Long> happenedNs =
                 truly.getOrDefault(slice, List.of()).stream()
                     .map(Finding::timeNs)
@@ -229,6 +220,21 @@ final class EveryTruthPropertyTest {
       assertThat(whole.contains(verdict)).as(describe(trace, slice, whole, verdict)).isTrue();
     }
     assertThat(shaken).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @MethodSource("traces")
+  void norOnTurnsOrMemory(RacedTrace trace) {
+    RacingShards cramped =
+        trace
+            .shards(trace.given.random.nextInt(1, 20))
+            .within(new MemoryBudget(0))
+            .inTurns(trace.given.random.nextInt(1, 4), _ -> {})
+            .shaken(trace.given.random, 3 * trace.given.tickNs);
+
+    assertThat(trace.verdicts(cramped))
+        .as(trace.given.text)
+        .containsExactlyInAnyOrderElementsOf(trace.verdicts(trace.shards(1000).whole()));
   }
 
   @ParameterizedTest
