@@ -1,8 +1,5 @@
 package io.slicewatch.faultcheck;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import io.slicewatch.faultcheck.check.Checker;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
@@ -25,6 +22,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -283,7 +283,8 @@ public final class Main {
         || nodes < 3
         || nodes > LocalCluster.MOST_NODES
         || !harms.stream().allMatch(h -> h.isPossibleWith(means))) {
-      System.err.println("local needs --command, 3 to 12 nodes, and the options that its faults need");
+      System.err.println(
+          "local needs --command, 3 to 12 nodes, and the options that its faults need");
       return 2;
     }
     Path folder =

@@ -1,6 +1,5 @@
 package io.slicewatch.faultcheck;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.faultcheck.check.Checker;
@@ -20,6 +19,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -48,7 +48,8 @@ class LocalFaultsTest {
             COMMAND,
             Workload.Clients.BASIC);
     try (History history = new History(file);
-        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
+        LocalCluster cluster =
+            new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)

@@ -1,20 +1,20 @@
 package io.slicewatch.faultcheck.check;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.HashSet;
 import static io.slicewatch.faultcheck.history.History.only;
 
 import io.slicewatch.faultcheck.history.Entry;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Checks a history against every {@link Promise}. It knows nothing but the history. */

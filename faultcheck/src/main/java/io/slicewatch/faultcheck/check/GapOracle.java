@@ -79,9 +79,10 @@ final class GapOracle {
     return switch (report.rule()) {
       case "badged" -> !revised.equals(Span.NEVER) && report.blames("past");
       // Only the cluster knows when it was in trouble.
-      case "quoted", "shipped" -> report.blames("delayed")
-          || (report.blames("clock")
-              && suspensions.stream().anyMatch(stop -> stop.contains(report.timeNs())));
+      case "quoted", "shipped" ->
+          report.blames("delayed")
+              || (report.blames("clock")
+                  && suspensions.stream().anyMatch(stop -> stop.contains(report.timeNs())));
       default ->
           stretches.stream()
               .anyMatch(s -> s.rule().equals(report.rule()) && s.time().contains(report.timeNs()));
@@ -158,7 +159,8 @@ final class GapOracle {
   /** A post that could reach no node happens when it does reach one. */
   private Span happened(String type, Sent story) {
     Span own = oracle.timeOf(type, story);
-    Span way = new Span(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
+    Span way =
+        new Span(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
     return cutOffs.stream().anyMatch(way::overlaps) ? way : own;
   }
 

@@ -33,7 +33,9 @@ final class ProgressCheck {
     }
   }
 
-  /** The other checks go by the cluster's stamps, so only this one sees a timer run short or long. */
+  /**
+   * The other checks go by the cluster's stamps, so only this one sees a timer run short or long.
+   */
   private static void checkClock(List<Entry.Clocked> readings, Findings findings) {
     for (int last = 1, first = 0; last < readings.size(); last++) {
       Entry.Clocked now = readings.get(last);

@@ -101,7 +101,9 @@ public final class Api {
     addresses = String.join(",", current);
   }
 
-  /** Says whether clients may fail to reach a cluster that is well, and so waits for no newcomer. */
+  /**
+   * Says whether clients may fail to reach a cluster that is well, and so waits for no newcomer.
+   */
   public void setOutOfReach(boolean isOutOfReach) {
     this.isOutOfReach = isOutOfReach;
   }
@@ -136,7 +138,8 @@ public final class Api {
   }
 
   /** Tries any node until one neither refuses for now nor stays silent. */
-  public Answer insist(String method, String path, String body, String... headers) throws InterruptedException {
+  public Answer insist(String method, String path, String body, String... headers)
+      throws InterruptedException {
     while (true) {
       Answer answer = send(anyNode(), method, path, body, headers);
       if (answer.status() != 0 && answer.status() != 429 && answer.status() != 503) {
@@ -155,7 +158,8 @@ public final class Api {
   }
 
   /** The headers are names and values in turn. */
-  Answer send(String node, String method, String path, String body, String... headers) throws InterruptedException {
+  Answer send(String node, String method, String path, String body, String... headers)
+      throws InterruptedException {
     String scheme = credentials == null ? "http://" : "https://";
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(scheme + node + path))

@@ -30,7 +30,10 @@ final class BadPosts {
               : alarm("\"%s\",\"after\":\"%s\"".formatted(wild, Times.format(nowNs + 60 * SECOND)));
       Api.Answer answer =
           run.api.send(
-              run.api.anyNode(), "POST", "/v1/events?on_arrival=true", alarm('"' + good + '"') + bad);
+              run.api.anyNode(),
+              "POST",
+              "/v1/events?on_arrival=true",
+              alarm('"' + good + '"') + bad);
       boolean isAnswered = !NO_ANSWER.contains(answer.status());
       if (isAnswered) {
         run.history.add(

@@ -1,12 +1,14 @@
 package io.slicewatch.faultcheck.load;
 
-import tools.jackson.databind.node.MissingNode;
 import io.slicewatch.faultcheck.history.Entry;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
-/** Reads what an operator can: the lane of each source, the lag, and whether twins have disagreed. */
+/**
+ * Reads what an operator can: the lane of each source, the lag, and whether twins have disagreed.
+ */
 final class Inspector {
   private static final String MISMATCHES = "slicewatch_digest_mismatches ";
 

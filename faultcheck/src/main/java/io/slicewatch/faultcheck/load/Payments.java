@@ -19,11 +19,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * One thread's share of the bulk load: numbered ticks, and holds with their captures.
  *
  * <p>The load is uneven. It comes in bursts, a few sources emit most of it, and one counter and one
- * account each have 30% of their kind, for 20 s at a time. A counter keeps to one source and has no tags, so it tests a
- * source's own order. A hold's events come from any sources, and each is tagged with the hold's
- * event before, which proves their order. Holds and closes are tagged with the last hold or close
- * of any account. That puts them in order in the trace, but proves it only for neighbours, so a
- * close races with other sources' recent holds. Half of a storm's holds share its close's source.
+ * account each have 30% of their kind, for 20 s at a time. A counter keeps to one source and has no
+ * tags, so it tests a source's own order. A hold's events come from any sources, and each is tagged
+ * with the hold's event before, which proves their order. Holds and closes are tagged with the last
+ * hold or close of any account. That puts them in order in the trace, but proves it only for
+ * neighbours, so a close races with other sources' recent holds. Half of a storm's holds share its
+ * close's source.
  */
 final class Payments {
   private static final int COUNTERS = 2000;
@@ -136,7 +137,8 @@ final class Payments {
     } else if (second % 13 == 8) {
       long dueNs = System.nanoTime() + 100 * MILLISECOND;
       for (int i = 0; i < STORM_HOLDS; i++) {
-        open.add(new Open(hold(anySource(), name + "-hot" + hot, false), Ending.CRAMPED_CAPTURE, dueNs));
+        open.add(
+            new Open(hold(anySource(), name + "-hot" + hot, false), Ending.CRAMPED_CAPTURE, dueNs));
       }
     }
   }

@@ -1,12 +1,12 @@
 package io.slicewatch.faultcheck.load;
 
-import io.slicewatch.faultcheck.history.Span;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,7 +56,9 @@ public final class Recorder {
                 readers.alerts(command, "--follow", "--show-cursor"));
     try (Webhook webhook = new Webhook(run);
         Scripts scripts =
-            command != null && run.workload.clients() == Workload.Clients.ALL_AND_SCRIPTS ? new Scripts(run, command) : null) {
+            command != null && run.workload.clients() == Workload.Clients.ALL_AND_SCRIPTS
+                ? new Scripts(run, command)
+                : null) {
       commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
       watchers.add(start("clock errors", () -> watchClock(clock.emitter)));
@@ -85,10 +87,10 @@ public final class Recorder {
       writers.add(start("vanishing sources", vanisher::play));
       writers.add(start("overflowing source", overflow::play));
       if (rewordings != null) {
-writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
-      writers.add(start("rewordings", rewordings::edit));
-      writers.add(start("knocks", rewordings::knock));
-      writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
+        writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
+        writers.add(start("rewordings", rewordings::edit));
+        writers.add(start("knocks", rewordings::knock));
+        writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
       }
       if (scripts != null) {
         writers.add(start("scripts", scripts::play));

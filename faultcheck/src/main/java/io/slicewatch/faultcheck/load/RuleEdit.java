@@ -36,7 +36,8 @@ final class RuleEdit {
 
   static void editMidway(Run run) throws IOException, InterruptedException {
     Thread.sleep(run.workload.length().dividedBy(2));
-    int badFileStatus = put(run.api, FILE, text(3, 1) + "rule unfinished per door {", true).status();
+    int badFileStatus =
+        put(run.api, FILE, text(3, 1) + "rule unfinished per door {", true).status();
     run.history.add(new Entry.RulesEdited(apply(run.api, 2, 1), badFileStatus));
     Thread.sleep(run.workload.length().dividedBy(10));
     run.history.add(new Entry.RuleRevised(apply(run.api, 2, 2)));
@@ -88,7 +89,8 @@ final class RuleEdit {
     }
   }
 
-  private static Api.Answer put(Api api, String file, String text, boolean fresh) throws InterruptedException {
+  private static Api.Answer put(Api api, String file, String text, boolean fresh)
+      throws InterruptedException {
     Map<String, Object> request = Map.of("files", Map.of(file, text), "fresh", fresh);
     return api.insist("PUT", "/v1/rules", JsonMapper.shared().writeValueAsString(request));
   }

@@ -42,7 +42,16 @@ public record Workload(
   /** The same again, with the next seed. */
   public Workload next(boolean shared) {
     return new Workload(
-        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command, clients);
+        seed + 1,
+        length,
+        eventsPerSecond,
+        sources,
+        sourceWait,
+        settle,
+        shared,
+        webhook,
+        command,
+        clients);
   }
 
   /** Whether this source is one that rules are made to wait for. */

@@ -101,7 +101,8 @@ final class CompoundFaults {
     List<Integer> nodes = cluster.members();
     Map<Integer, Harm.Action> mends = new HashMap<>();
     for (int step = 0; step < CHAOS_STEPS; step++) {
-      int choice = strike.random.nextInt(nodes.size() + (cluster.has(Harm.Means.PARTITIONS) ? 1 : 0));
+      int choice =
+          strike.random.nextInt(nodes.size() + (cluster.has(Harm.Means.PARTITIONS) ? 1 : 0));
       Harm.Action mend = mends.remove(choice);
       if (mend != null) {
         mend.run(strike);

@@ -63,7 +63,8 @@ final class Disks {
       int result =
           (int)
               function("ioctl", JAVA_INT, JAVA_LONG, ADDRESS)
-                  .invokeExact(file, EXT4_IOC_SHUTDOWN, arena.allocateFrom(JAVA_INT, WITHOUT_FLUSH));
+                  .invokeExact(
+                      file, EXT4_IOC_SHUTDOWN, arena.allocateFrom(JAVA_INT, WITHOUT_FLUSH));
       if (result != 0 || (int) function("close", JAVA_INT).invokeExact(file) != 0) {
         throw new IOException("the file system refused");
       }

@@ -109,7 +109,8 @@ final class LinkFaults {
 
   private static void healLater(Strike strike) throws IOException, InterruptedException {
     boolean lasts = strike.random.nextInt(3) == 0;
-    strike.survive(_ -> Thread.sleep(lasts ? Strike.LASTING_MS : strike.random.nextLong(2000, 8000)));
+    strike.survive(
+        _ -> Thread.sleep(lasts ? Strike.LASTING_MS : strike.random.nextLong(2000, 8000)));
     strike.cluster.network().heal();
   }
 }

@@ -1,24 +1,23 @@
 package io.slicewatch.faultcheck.local;
 
-import java.util.Set;
-import java.util.OptionalInt;
-import java.util.Comparator;
-import java.util.regex.Pattern;
-import io.slicewatch.faultcheck.load.Recorder;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.faultcheck.load.Api;
-import io.slicewatch.faultcheck.load.Workload;
+import io.slicewatch.faultcheck.load.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Api api;
   private final Map<Integer, Process> members = new ConcurrentSkipListMap<>();
   private final Thread onExit =
-      new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly));
+      new Thread(
+          () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly));
   private int newest;
 
   /** The node whose disk may have flipped bits that nobody has noticed. */
@@ -63,7 +63,8 @@ public final class LocalCluster implements AutoCloseable {
   /** The node that is being drained, and so may stop by itself. */
   private OptionalInt leaving = OptionalInt.empty();
 
-  public LocalCluster(Path command, Path folder, int firstPort, String memory, Set<Harm.Means> means)
+  public LocalCluster(
+      Path command, Path folder, int firstPort, String memory, Set<Harm.Means> means)
       throws IOException, InterruptedException {
     this.command = command;
     this.folder = folder;
@@ -247,7 +248,11 @@ public final class LocalCluster implements AutoCloseable {
         "not ready, with every vouch that status asks for",
         status -> {
           List<String> asked =
-              VOUCH.matcher(status.path("waits").toString()).results().map(r -> r.group(1)).toList();
+              VOUCH
+                  .matcher(status.path("waits").toString())
+                  .results()
+                  .map(r -> r.group(1))
+                  .toList();
           for (String id : Set.copyOf(asked)) {
             operate("node", "vouch", id);
           }
@@ -278,7 +283,8 @@ public final class LocalCluster implements AutoCloseable {
             .valueStream()
             .max(Comparator.comparingLong(lane -> lane.path("accepted").asLong(0)))
             .orElse(MissingNode.getInstance());
-    return member(status, (ofVerdicts ? status.path("verdict_log") : busiest).path("nodes").path(0));
+    return member(
+        status, (ofVerdicts ? status.path("verdict_log") : busiest).path("nodes").path(0));
   }
 
   private int member(JsonNode status, JsonNode id) {
@@ -333,7 +339,10 @@ public final class LocalCluster implements AutoCloseable {
     if (!process(node).isAlive() && !leaving.equals(OptionalInt.of(node))) {
       List<String> lines = Files.readAllLines(log(node));
       throw new IOException(
-          "node " + node + " exited: " + lines.subList(Math.max(0, lines.size() - 3), lines.size()));
+          "node "
+              + node
+              + " exited: "
+              + lines.subList(Math.max(0, lines.size() - 3), lines.size()));
     }
   }
 

@@ -82,7 +82,13 @@ final class MachineFaults {
                 fast,
                 Setting.DRIFT_PPM,
                 400,
-                _ -> with(strike, strike.others, Setting.DRIFT_PPM, -400, _ -> Thread.sleep(26_000))));
+                _ ->
+                    with(
+                        strike,
+                        strike.others,
+                        Setting.DRIFT_PPM,
+                        -400,
+                        _ -> Thread.sleep(26_000))));
   }
 
   static void slowSyncs(Strike strike) throws IOException, InterruptedException {

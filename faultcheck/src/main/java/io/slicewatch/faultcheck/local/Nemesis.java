@@ -1,20 +1,13 @@
 package io.slicewatch.faultcheck.local;
 
-import static java.util.Objects.requireNonNull;
-
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /**
  * Does one {@link Harm} after another to a cluster, and notes each in the history.
@@ -31,7 +24,10 @@ public final class Nemesis {
   private final List<Harm> deck = new ArrayList<>();
   private final int spared;
 
-  /** With {@code spareFirst}, the first node's process is never ended, but by faults that spare nobody. */
+  /**
+   * With {@code spareFirst}, the first node's process is never ended, but by faults that spare
+   * nobody.
+   */
   public Nemesis(LocalCluster cluster, long seed, boolean spareFirst) {
     this.cluster = cluster;
     spared = spareFirst ? 0 : NOBODY;
@@ -94,7 +90,10 @@ public final class Nemesis {
     }
   }
 
-  /** Notes it in the history if the cluster is not well, as when a node has died by itself, and what it shows to others. */
+  /**
+   * Notes it in the history if the cluster is not well, as when a node has died by itself, and what
+   * it shows to others.
+   */
   public void requireHealth(History history) throws InterruptedException {
     try {
       cluster.awaitHealth();

@@ -1,12 +1,12 @@
 package io.slicewatch.faultcheck.local;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A network namespace for each node, joined by a bridge in this process's own namespace.

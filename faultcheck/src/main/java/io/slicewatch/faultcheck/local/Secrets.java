@@ -17,7 +17,8 @@ final class Secrets {
   static void inspect(LocalCluster cluster, History history)
       throws IOException, InterruptedException {
     for (int node : cluster.members()) {
-      String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.data(node)));
+      String mode =
+          PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.data(node)));
       note(history, Question.OTHERS_CAN_ENTER_A_DATA_FOLDER, !mode.endsWith("------"));
     }
     if (!cluster.has(Harm.Means.PARTITIONS)) {
@@ -36,9 +37,11 @@ final class Secrets {
 
   private static String statuses(LocalCluster cluster, String token) throws InterruptedException {
     Api api = cluster.api();
-    return api.insist("GET", "/v1/verdicts?from=end", "", "Authorization", "Bearer " + token).status()
+    return api.insist("GET", "/v1/verdicts?from=end", "", "Authorization", "Bearer " + token)
+            .status()
         + " "
-        + api.insist("POST", "/v1/gaps/dismiss", "{\"gap\":\"1\"}", "Authorization", "Bearer " + token)
+        + api.insist(
+                "POST", "/v1/gaps/dismiss", "{\"gap\":\"1\"}", "Authorization", "Bearer " + token)
             .status();
   }
 

@@ -55,11 +55,15 @@ final class Shim {
       reboot(node);
     }
     return Map.of(
-        "LD_PRELOAD", folder + "/shim.so",
-        "SHIM_SETTINGS", file.toString(),
-        "SHIM_BOOT_ID", bootId(node).toString(),
+        "LD_PRELOAD",
+        folder + "/shim.so",
+        "SHIM_SETTINGS",
+        file.toString(),
+        "SHIM_BOOT_ID",
+        bootId(node).toString(),
         // Or it would adopt the clients' spools, and take them for those of an earlier boot.
-        "SLICEWATCH_SPOOL_DIR", folder + "/spools-" + node);
+        "SLICEWATCH_SPOOL_DIR",
+        folder + "/spools-" + node);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is the file's layout.

@@ -75,7 +75,8 @@ public final class Soak {
     try (History history = new History(file)) {
       new Recorder(cluster.api(), history, workload)
           .record(() -> {
-            nemesis.run(harms, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), false, history);
+            nemesis.run(
+                harms, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), false, history);
             calm();
           });
       nemesis.requireHealth(history);

@@ -106,7 +106,8 @@ class CheckerTest {
   @EnumSource(Question.class)
   void eachQuestionHasAWrongAnswer(Question question) {
     Story story = new Story();
-    story.entries.add(new Entry.Asked(question, question.name().contains("_TOKEN") ? "200 200" : "true"));
+    story.entries.add(
+        new Entry.Asked(question, question.name().contains("_TOKEN") ? "200 200" : "true"));
     assertThat(Checker.check(story.history()).broken()).hasSize(1);
   }
 
@@ -383,12 +384,16 @@ class CheckerTest {
             "a line that is lost beside a wild tag",
             Promise.BAD_POSTS_ARE_REFUSED,
             s -> s.verdicts.remove("alarm")),
-        plant("a refusal that is no gap", Promise.DROPS_ARE_REPORTED, s -> s.verdicts.remove("refusal")),
+        plant(
+            "a refusal that is no gap",
+            Promise.DROPS_ARE_REPORTED,
+            s -> s.verdicts.remove("refusal")),
         plant(
             "a suspect that no destination hears of",
             Promise.WEBHOOKS_ARE_NOTIFIED,
             s -> s.entries.removeIf(Entry.NotifiedOfSuspects.class::isInstance)),
-        plant("a knock that an edit loses", Promise.NO_LOST_ALERT, s -> s.verdicts.remove("knock 2")),
+        plant(
+            "a knock that an edit loses", Promise.NO_LOST_ALERT, s -> s.verdicts.remove("knock 2")),
         plant(
             "a new wording that makes doubt",
             Promise.NO_NEEDLESS_DOUBT,

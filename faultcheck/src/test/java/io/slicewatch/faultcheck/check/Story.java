@@ -151,7 +151,11 @@ final class Story {
     for (int second : List.of(1, 2, 3)) {
       sent("knock", "", "r-k" + second, 0, second * 1000L + 500);
       violation(
-          "knock " + second, "reworded", "r-k" + second, "wording " + second / 2, second * 1000L + 500);
+          "knock " + second,
+          "reworded",
+          "r-k" + second,
+          "wording " + second / 2,
+          second * 1000L + 500);
     }
     sent("knock", "", "r-k4", 0, 2600);
     violation("knock 4", "reworded", "r-k4", "wording 1", 2600);
@@ -229,7 +233,8 @@ final class Story {
     List<String> lines = Stream.concat(seen.stream(), listed.stream()).distinct().toList();
     lines.forEach(json -> history.add(new Entry.Line(lines.indexOf(json), json)));
     seen.forEach(json ->
-        history.add(new Entry.Seen(followerName, seenMs, seenMs * MILLISECOND, lines.indexOf(json))));
+        history.add(
+            new Entry.Seen(followerName, seenMs, seenMs * MILLISECOND, lines.indexOf(json))));
     history.add(new Entry.Listed("a", listed.stream().map(lines::indexOf).toList()));
     return history;
   }
