@@ -19,6 +19,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -44,9 +45,11 @@ class LocalFaultsTest {
             Duration.ofMinutes(2),
             false,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            COMMAND);
+            COMMAND,
+            Workload.Clients.BASIC);
     try (History history = new History(file);
-        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", false)) {
+        LocalCluster cluster =
+            new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)
