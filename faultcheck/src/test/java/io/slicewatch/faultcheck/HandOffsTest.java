@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +25,7 @@ class HandOffsTest {
   void twoProcessesThatHandOffWithNoTagAreNeverBlamed(@TempDir Path folder) throws Exception {
     int port = LocalFaultsTest.freePorts(NODES + 1);
     try (LocalCluster cluster =
-        new LocalCluster(LocalFaultsTest.COMMAND, folder, port, "1g", false)) {
+        new LocalCluster(LocalFaultsTest.COMMAND, folder, port, "1g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Process capturer = startCapturer(port);
       try {

@@ -6,6 +6,7 @@ import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,8 @@ public final class Recorder {
 
   /** No timer of faultcheck.rules that can fail is longer. */
   private static final long LONGEST_DEADLINE_NS = 5 * SECOND;
+
+  private static final long DAY_NS = 86_400 * SECOND;
 
   /** Work that runs beside the load. */
   @FunctionalInterface
@@ -51,7 +54,11 @@ public final class Recorder {
                 readers.alerts(command, "--follow"),
                 "alerts --follow, in order",
                 readers.alerts(command, "--follow", "--show-cursor"));
-    try (Webhook webhook = new Webhook(run)) {
+    try (Webhook webhook = new Webhook(run);
+        Scripts scripts =
+            command != null && run.workload.clients() == Workload.Clients.ALL_AND_SCRIPTS
+                ? new Scripts(run, command)
+                : null) {
       commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
       watchers.add(start("clock errors", () -> watchClock(clock.emitter)));
@@ -63,6 +70,7 @@ public final class Recorder {
       Shop shop = new Shop(run);
       Vanisher vanisher = new Vanisher(run);
       Overflow overflow = new Overflow(run);
+      Rewordings rewordings = run.workload.isBasic() ? null : new Rewordings(run);
       long beganMs = System.currentTimeMillis();
       run.history.add(
           new Entry.Began(
@@ -78,6 +86,15 @@ public final class Recorder {
       writers.add(start("shipments", shop::postShipments));
       writers.add(start("vanishing sources", vanisher::play));
       writers.add(start("overflowing source", overflow::play));
+      if (rewordings != null) {
+        writers.add(start("keyed", new Poster(run, "keyed", Posts.Choice.RANDOM_WITH_KEYS)::count));
+        writers.add(start("rewordings", rewordings::edit));
+        writers.add(start("knocks", rewordings::knock));
+        writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
+      }
+      if (scripts != null) {
+        writers.add(start("scripts", scripts::play));
+      }
       faults.run();
       long leftMs = beganMs + run.workload.length().toMillis() - System.currentTimeMillis();
       Thread.sleep(Math.max(0, leftMs));
@@ -130,16 +147,21 @@ public final class Recorder {
         errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
         Thread.sleep(10);
       }
-      run.history.add(new Entry.ClockError(emitter.clusterTimeNs(), errorNs));
+      long beforeNs = System.nanoTime();
+      long timeNs = emitter.clusterTimeNs();
+      Span own = new Span(beforeNs, System.nanoTime());
+      run.history.add(new Entry.ClockError(timeNs, errorNs));
+      errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
+      run.history.add(new Entry.Clocked(own, Span.at(timeNs).widened(Math.min(errorNs, DAY_NS))));
     }
   }
 
   private void startWriters(List<Payments> payments) {
     payments.forEach(share -> writers.add(start("payments", share::play)));
     for (String name : List.of("poster-a", "poster-b")) {
-      writers.add(start(name, new Poster(run, name)::count));
+      writers.add(start(name, new Poster(run, name, Posts.Choice.RANDOM)::count));
     }
-    writers.add(start("relay", new Poster(run, "relay")::relay));
+    writers.add(start("relay", new Poster(run, "relay", Posts.Choice.RANDOM)::relay));
     writers.add(start("batons", () -> Batons.play(run)));
     writers.add(start("straggler", () -> Straggler.play(run)));
     writers.add(start("restarting source", () -> Restarts.restart(run)));

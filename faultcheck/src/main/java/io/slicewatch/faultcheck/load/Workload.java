@@ -23,11 +23,35 @@ public record Workload(
     Duration settle,
     boolean shared,
     InetSocketAddress webhook,
-    @Nullable Path command) {
+    @Nullable Path command,
+    Clients clients) {
+  /** Which clients play. */
+  public enum Clients {
+    /** As few as two cores can serve, beside three nodes. */
+    BASIC,
+    /** Also keyed and bad posts, rewordings, a hot key that moves, and a watch on the lag. */
+    ALL,
+    /** Also Python and Node, through the command's agent. */
+    ALL_AND_SCRIPTS
+  }
+
+  boolean isBasic() {
+    return clients == Clients.BASIC;
+  }
+
   /** The same again, with the next seed. */
   public Workload next(boolean shared) {
     return new Workload(
-        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command);
+        seed + 1,
+        length,
+        eventsPerSecond,
+        sources,
+        sourceWait,
+        settle,
+        shared,
+        webhook,
+        command,
+        clients);
   }
 
   /** Whether this source is one that rules are made to wait for. */
