@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** That record was removed, for [N284](N284-recent-ends-fill-the-memory.md). Every interest that is not idle sees each step while an edit lies ahead. The script passes.
 
-**Test.** `RuleEditsTest.aTimerMayTakeABusyKeyToALingeringStateBetweenTwoOfItsEvents`. It was written after the fix, and has not been seen to fail.
+**Test.** `RuleEditsTest.aTimerMayTakeABusyKeyToALingeringStateBetweenTwoOfItsEvents`. It was written after the fix, and has not been seen to fail. `EditsKeepTheirPromiseTest.ofRandomRules` and `EditsUnderGapsTest` did throw, in CI.
 
-**Left.** Nothing.
+**Cost.** V18's remainder is back.

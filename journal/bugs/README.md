@@ -44,15 +44,15 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
 | [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
 | [V4](V4-races-at-the-edges-of-gaps.md) | partly fixed | races left out dropped events, late events and the edges of gaps |
-| [V5](V5-unsigned-tags.md) | fixed | an unsigned tag passed for a proof about a source that never gave it |
+| [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
 | [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
 | [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
-| [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
+| [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |
-| [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
+| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
 | [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
@@ -84,14 +84,14 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
-| [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
+| [H3](H3-hand-offs-fill-the-memory.md) | fixed | untagged hand-offs filled the memory with no live instance |
 | [H4](H4-refused-client-stops-alerts.md) | fixed | one client whose posts were refused stopped all alerts of its types |
 | [H5](H5-partition-stands-still.md) | fixed | a Kafka partition that stood still never became a gap |
 | [H6](H6-edits-names-and-releases.md) | fixed | edits of rules, many source names, and a release exhausted the heap |
 | [H7](H7-races-without-a-bound-on-work.md) | partly fixed | races had no bound on their work |
 | [H8](H8-machines-and-addresses.md) | fixed | a drain to one machine, a reboot and two new addresses each stopped a cluster |
 | [H9](H9-full-node.md) | fixed | sources that a full node turned away were blamed as silent, and stayed out |
-| [H10](H10-three-times-capacity.md) | open | at three times capacity nothing is checked for long stretches, and recovery takes over a minute |
+| [H10](H10-three-times-capacity.md) | partly fixed | at three times capacity nothing is checked for long stretches, and recovery takes over a minute |
 | [H11](H11-commands-that-hang.md) | fixed | commands that hung or could not start |
 | [H12](H12-lane-without-voters.md) | fixed | with most voters down, a lane stopped accepting after 5 s |
 | [H13](H13-agent-backlog.md) | fixed | memory grew with no refusal |
@@ -187,12 +187,12 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N121](N121-two-sides-one-new-id.md) | fixed | when two controllers met, the nodes that had joined each side exited |
 | [N122](N122-two-controllers-runbook.md) | fixed | the runbook "Two controllers" left two controllers |
 | [N123](N123-returning-voter-undoes-a-restore.md) | fixed | a voter that returned after `vouch --restored` undid what the cluster had accepted since |
-| [N130](N130-proofs-through-readers.md) | fixed | a tag proved nothing through an event that only reads |
+| [N130](N130-proofs-through-readers.md) | partly fixed | a tag proved nothing through an event that only reads |
 | [N131](N131-interrupted-rule-meets-its-own-times.md) | fixed | an interrupted rule judged a failure by times that were stored later |
 | [N132](N132-time-stored-under-a-timer.md) | fixed | a deadline had the bound of its timer, and not of the time that it counts from |
 | [N135](N135-a-bound-elsewhere-withdraws.md) | fixed | a large bound anywhere in a shard withdrew true violations |
 | [N136](N136-a-readers-clock-blinds-a-rule.md) | fixed | one suspension of a source whose events only read blinded a rule for good |
-| [N137](N137-bounds-at-a-gaps-edge.md) | fixed | error bounds let gaps spare steps that they could not have touched |
+| [N137](N137-bounds-at-a-gaps-edge.md) | partly fixed | error bounds let gaps spare steps that they could not have touched |
 | [N140](N140-failure-again-after-an-edit.md) | fixed | after an edit, a failure that was reported is a violation once more |
 | [N145](N145-newcomer-forgotten-in-an-outage.md) | fixed | the agent stopped waiting for a new emitter during an outage |
 | [N146](N146-events-counted-in-bytes.md) | fixed | `sources` counted a Python or Node source's bytes as its events |
@@ -200,7 +200,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N155](N155-newer-folder-restarts-for-ever.md) | fixed | a folder of a newer release was called a bug, and its node restarted for ever |
 | [N156](N156-partly-late-reader-fails.md) | fixed | a newcomer's event that only reads failed, though its bound reached back before the step that it failed on |
 | [N157](N157-clock-gaps-that-no-fault-explains.md) | fixed | `clock` gaps that the simulator's oracle could not explain |
-| [N158](N158-seeds-that-were-not-traced.md) | open | simulator seeds that fail, and were not traced |
+| [N158](N158-seeds-that-were-not-traced.md) | partly fixed | simulator seeds that fail in ways that had not been traced |
 | [N160](N160-upgraded-agent-parts-a-family.md) | fixed | upgrading the agent made a running server's forked children late |
 | [N161](N161-upgraded-agent-doubles-events.md) | fixed | upgrading the agent applied events twice |
 | [N162](N162-courier-makes-its-own-429s.md) | fixed | after a short outage, a webhook that takes one call a second did not recover |
@@ -229,9 +229,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N205](N205-held-back-timeout-is-released.md) | fixed | a returning source released a timeout that its late event may have met |
 | [N206](N206-missing-post-withdraws-too-much.md) | fixed | one missing post withdrew every true violation since its source's last event |
 | [N207](N207-sources-fill-a-table-that-settles.md) | fixed | sources that had gone still made a healthy cluster refuse events, if they came fast enough |
+| [N208](N208-short-suspension-withdraws.md) | fixed | a short suspension of a Java emitter's host withdrew true violations |
 | [N210](N210-set-aside-violations-starve.md) | partly fixed | after one short outage, a webhook that limits its calls never got that outage's violations |
 | [N211](N211-ended-sources-never-close.md) | fixed | an agent that was far from the cluster did not close ended jobs' sources |
-| [N212](N212-newcomer-of-another-type-is-late.md) | fixed | a node's pause still made new Python sources late, if their parent declared other types |
+| [N212](N212-newcomer-of-another-type-is-late.md) | partly fixed | a node's pause still made new Python sources late, if their parent declared other types |
 | [N213](N213-bad-record-at-the-wrong-time.md) | fixed | a bad Kafka record's gap was put at its Kafka timestamp |
 | [N220](N220-troubles-of-a-voter-that-was-cut-off.md) | fixed | after a voter's partition healed, its troubles went on firing in Alertmanager |
 | [N221](N221-drained-node-obeys-a-revoked-token.md) | fixed | a node that was drained while it was down obeyed a revoked token |
@@ -241,5 +242,24 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N225](N225-two-restored-disks-reuse-cursors.md) | fixed | a log whose two disks were both vouched for with `--restored` used its offsets again |
 | [N226](N226-cancelled-drain-waits-for-ever.md) | fixed | `node drain` waited for ever once its drain was cancelled |
 | [N227](N227-no-wait-for-twins-on-one-machine.md) | fixed | `status` listed no waits while both twins of a shard were on one machine |
+| [N228](N228-old-machine-locks-out-a-new-disk.md) | fixed | a replaced machine that kept restarting locked its successor out, once that had a new disk |
 | [N230](N230-overflow-in-a-race.md) | partly fixed | a failure that raced with an overflow was a violation |
+| [N231](N231-shifted-time-stored.md) | fixed | a line that only an error in the time allowed stored a time that was off by twice as much |
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
+| [N250](N250-newcomer-late-after-a-guess.md) | open | a newcomer's events are refused as late after a guess of the time |
+| [N260](N260-first-post-late-on-a-busy-cluster.md) | fixed | on a busy cluster, a rule's very first post was called late |
+| [N270](N270-restarted-node-delays-retries.md) | fixed | a node that restarted while it was cut off still made clients wait |
+| [N271](N271-second-call-to-the-same-node.md) | fixed | a relay's second call went to the same paused node, under another name |
+| [N272](N272-second-calls-swamp-an-agent.md) | fixed | second calls swamped an agent that had many sources |
+| [N280](N280-two-late-events-withdraw-a-true-violation.md) | fixed | a key's second late event withdrew a true violation that neither could avert |
+| [N281](N281-late-news-in-the-same-stretch.md) | fixed | late news that came within a second did not withdraw a failure with a large bound |
+| [N282](N282-stand-in-that-does-not-race.md) | fixed | a failure stood in for a step that it could not race with |
+| [N283](N283-exact-late-event.md) | fixed | a late event with an exact time allowed nothing for the other steps' bounds |
+| [N284](N284-recent-ends-fill-the-memory.md) | fixed | a record of recent ends filled the memory of a healthy cluster |
+| [N285](N285-late-event-stamped-in-anothers-gap.md) | fixed | a late event in another source's gap withdrew nothing, though its bound reached outside |
+| [N286](N286-a-loosened-rule-goes-on-suspecting.md) | fixed | after a window was shortened, the old text made suspects of a healthy key for ever |
+| [N287](N287-edit-of-a-busy-rule-threw.md) | fixed | an edit of a busy rule threw in every shard, and its live instances were forgotten |
+| [N290](N290-restored-vouch-still-withdraws.md) | fixed | `vouch --restored` still withdrew true violations, if numbered HTTP clients or Kafka went on sending |
+| [N291](N291-fast-hand-offs-run-ahead.md) | fixed | fast tagged hand-offs lost their proofs, and ran up to 1 s ahead |
+| [N292](N292-pause-gives-new-emitters-a-clock-gap.md) | fixed | after a pause of most nodes, a new emitter had a `clock` gap |
+| [N301](N301-kept-races-on-disk-crash-a-shard.md) | fixed | with a million kept races on disk, a shard threw and reloaded |

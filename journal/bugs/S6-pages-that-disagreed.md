@@ -28,4 +28,6 @@ That is weaker evidence, since a proxy does the same, so it refuses nothing. `Tw
 **Backups.** The manual now has a runbook, which a model followed on real processes. Its first draft started every copy, and a hold whose capture came after the backup was a false violation, since no node can tell that from an outage.
 So it leaves one folder empty, which makes the lanes wait for a vouch, and the time since the backup a gap.
 
-**Left.** Not followed: systemd itself, `demo` from the archive, `drain --cancel`, and upgrades of Kafka, Node and Alertmanager. 
+A later tester followed `demo` from the archive, `drain --cancel`, and upgrades with Kafka, Node and Alertmanager. That found N220 to N228, and that the archive lacked the journal that its README links to.
+
+**Left.** systemd itself was not tried. Every build is called 0.1.0, so nothing tells an operator which one a node has. `status` at a drained node calls the cluster not ready. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
