@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by** a model that tested the clients and connectors on real processes. The fixes of [N54](N54-poison-piles-up.md) and [N162](N162-rate-limited-webhook-never-recovers.md) caused it, and no release has it.
+**Found by** a model that tested the clients and connectors on real processes. The fixes of [N54](N54-poison-piles-up.md) and [N162](N162-courier-makes-its-own-429s.md) caused it, and no release has it.
 
 **How it showed.** A webhook took one call in 2 s, and answered 503 for 8 s, once. The 20 violations of that outage had not come 98 s later, while 35 later notifications had.
 
