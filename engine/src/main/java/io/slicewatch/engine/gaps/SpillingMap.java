@@ -26,6 +26,11 @@ public final class SpillingMap {
 
   private static final int MOST_BATCHES = 16;
 
+  /** Entries pass through the heap on their way, about so much at a time. */
+  private static final int MOST_HEAP_BYTES = 2 << 20;
+
+  private static final int HEAP_BYTES_PER_HASH = 200;
+
   /** Time goes on in steps that bring back about this many pages. */
   private static final int MOST_DUE_PAGES = 128;
 
@@ -120,25 +125,34 @@ public final class SpillingMap {
    */
   public void relieve(boolean isShort, int minBatch) {
     if (isShort && near.size() >= NEAR_BATCHES * minBatch) {
-      int count = Math.min(near.size(), MOST_BATCHES * minBatch);
-      // It goes round, so that an entry which has just come back is no likelier to leave.
-      hand = hand + count <= near.size() ? hand : 0;
-      List<Entry> entries = new ArrayList<>();
-      near.forEach(
-          hand,
-          hand + count,
-          (binding, value, dueNs) -> entries.add(new Entry(binding, value, dueNs)));
-      hand += count;
-      entries.sort(Comparator.comparingLong(Entry::dueNs));
-      archive.add(entries);
-      for (Entry entry : entries) {
-        near.remove(entry.binding());
-        count(entry.binding(), 1);
+      for (int left = Math.min(near.size(), MOST_BATCHES * minBatch); left > 0; ) {
+        left -= archiveSome(left);
       }
     }
     if (archived > 0) {
       archive.tidy(minBatch);
     }
+  }
+
+  /** Moves at least one entry, and tells how many. */
+  private int archiveSome(int most) {
+    // It goes round, so that an entry which has just come back is no likelier to leave.
+    hand = hand + most <= near.size() ? hand : 0;
+    List<Entry> entries = new ArrayList<>();
+    for (long bytes = 0; entries.size() < most && bytes < MOST_HEAP_BYTES; hand++) {
+      near.forEach(
+          hand, hand + 1, (binding, value, dueNs) -> entries.add(new Entry(binding, value, dueNs)));
+      Entry last = entries.getLast();
+      bytes += last.binding().keys().length + last.value().length;
+      bytes += HEAP_BYTES_PER_HASH * (1L + partMasks.length);
+    }
+    entries.sort(Comparator.comparingLong(Entry::dueNs));
+    archive.add(entries);
+    for (Entry entry : entries) {
+      near.remove(entry.binding());
+      count(entry.binding(), 1);
+    }
+    return entries.size();
   }
 
   /** Frees the memory if nothing is left. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -8,6 +9,7 @@ import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.wire.Keys;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,38 @@ final class SpillingMapTest {
       assertThat(pages.coldBytes()).isZero();
     } finally {
       slabs.close();
+    }
+  }
+
+  @Test
+  void entriesLeaveForDiskThoughTheyAreLargerThanTheHeap() throws Exception {
+    Process small =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx32m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LargeEntries.class.getName())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(small.getInputStream().readAllBytes(), UTF_8)).contains("0 are near");
+  }
+
+  /** Moves 64 MB of entries in one call. */
+  static final class LargeEntries {
+    private LargeEntries() {}
+
+    public static void main(String[] args) {
+      Slabs slabs = new Slabs();
+      SpillingMap map =
+          new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], slabs, new Pages(slabs));
+      for (int i = 0; i < 32_000; i++) {
+        map.put(key(i), new byte[2000], i);
+      }
+      map.relieve(true, 2000);
+      System.out.println(map.near.size() == 0 ? "0 are near" : "some are near");
     }
   }
 
