@@ -171,7 +171,7 @@ with keys, bad posts, Python and Node, a moving hot key, and checks of true time
 
 Faults of clients' hosts were left out. They need clients in processes of their own, and a history that is joined from several.
 
-Each new fault was run at least once, in batches of six to eight on four shared cores at 1,000 or 2,000 events a second. `all` itself has not been run from end to end.
+Each new fault was run at least once, in batches of six to eight on four shared cores at 1,000 or 2,000 events a second. `all` itself has not been run from end to end, and the batches of links and of clocks that first failed were run again only in part.
 
 | What showed | Outcome |
 |---|---|

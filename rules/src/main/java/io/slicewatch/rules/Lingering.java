@@ -120,6 +120,10 @@ public final class Lingering {
         && text.states().getLast().deadline() instanceof Deadline.After window) {
       return window.durationNs();
     } else if (text.levels().length > 1
+        // It would catch up with a silent key, but never report its timeout.
+        || text.states().stream()
+            .flatMap(state -> state.after().stream())
+            .anyMatch(line -> line.failure() != null)
         || !text.triggers().stream().allMatch(trigger -> actsAlikeInEachState(text, trigger))) {
       return Long.MAX_VALUE;
     }

@@ -331,6 +331,24 @@ class RuleEditsTest {
   }
 
   @Test
+  void aHostThatFellSilentJustBeforeAnEditToAHeartbeatIsToldOf() {
+    Rig rig =
+        start(
+            """
+            var missed: int = 0
+            state start { on a -> alive }
+            state alive { on a set missed = 0 -> alive
+                          after 3s if missed < 2 set missed = missed + 1 -> alive
+                          after 3s fail "silent" -> done }
+            """);
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect a every 5s", Set.of("a"));
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts).filteredOn(Verdict::suspect).extracting(Verdict::timeNs).containsExactly(10 * SECOND);
+  }
+
+  @Test
   void aKeyThatKeepsTheOldLimitLeavesItAfterOneWindow() {
     Rig rig = start("expect a at most 5 times in any 5s");
     for (int second = 2; second < 20; second += 2) {
