@@ -345,7 +345,10 @@ class RuleEditsTest {
     edit(rig, 2, "expect a every 5s", Set.of("a"));
     rig.advance(30 * SECOND);
 
-    assertThat(rig.verdicts).filteredOn(Verdict::suspect).extracting(Verdict::timeNs).containsExactly(10 * SECOND);
+    assertThat(rig.verdicts)
+        .filteredOn(Verdict::suspect)
+        .extracting(Verdict::timeNs)
+        .containsExactly(10 * SECOND);
   }
 
   @Test
