@@ -19,9 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an edit of a rule does to the instances that are live. Times are in seconds. */
-class RuleEditsTest {
-  private final List<AppliedRules> history = new ArrayList<>();
-
+class RuleEditsTest extends EditScenario {
   @Test
   void aBusyKeyDoesNotKeepAnOldLimitAlive() {
     Rig rig = start("expect a at most 5 times in any 5s");
@@ -594,25 +592,5 @@ class RuleEditsTest {
     rig.flush();
 
     assertThat(rig.summaries()).isEqualTo(expected);
-  }
-
-  private Rig start(String body) {
-    history.add(AppliedRules.always(compile(body)));
-    return new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
-  }
-
-  private void edit(Rig rig, int second, String body, Set<String> past) {
-    rig.flush();
-    history.add(new AppliedRules(compile(body), second * SECOND, past));
-    rig.engine.setProgram(Program.of(history, 0));
-  }
-
-  private static void emit(Rig rig, int second, String type, long n) {
-    rig.emit(second * SECOND, type, "k", "x", "n", n);
-  }
-
-  private static RuleSet compile(String body) {
-    return RuleSet.compile(
-        "event a(k: key, n: int) event b(k: key) event c(k: key) rule r per k { " + body + " }");
   }
 }

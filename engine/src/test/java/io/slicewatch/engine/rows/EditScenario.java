@@ -1,0 +1,36 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.Rig.SECOND;
+
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** One rule, whose body is edited while it has events. */
+abstract class EditScenario {
+  final List<AppliedRules> history = new ArrayList<>();
+
+  Rig start(String body) {
+    history.add(AppliedRules.always(compile(body)));
+    return new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+  }
+
+  void edit(Rig rig, int second, String body, Set<String> past) {
+    rig.flush();
+    history.add(new AppliedRules(compile(body), second * SECOND, past));
+    rig.engine.setProgram(Program.of(history, 0));
+  }
+
+  static void emit(Rig rig, int second, String type, long n) {
+    rig.emit(second * SECOND, type, "k", "x", "n", n);
+  }
+
+  static RuleSet compile(String body) {
+    return RuleSet.compile(
+        "event a(k: key, n: int) event b(k: key) event c(k: key) rule r per k { " + body + " }");
+  }
+}
