@@ -262,4 +262,6 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N290](N290-restored-vouch-still-withdraws.md) | fixed | `vouch --restored` still withdrew true violations, if numbered HTTP clients or Kafka went on sending |
 | [N291](N291-fast-hand-offs-run-ahead.md) | fixed | fast tagged hand-offs lost their proofs, and ran up to 1 s ahead |
 | [N292](N292-pause-gives-new-emitters-a-clock-gap.md) | fixed | after a pause of most nodes, a new emitter had a `clock` gap |
+| [N300](N300-silent-host-after-an-edit.md) | fixed | after an edit to `beat every T`, a host that had just fallen silent got no verdict |
 | [N301](N301-kept-races-on-disk-crash-a-shard.md) | fixed | with a million kept races on disk, a shard threw and reloaded |
+| [N302](N302-kept-races-exhaust-the-heap.md) | fixed | bindings that races left in doubt exhausted the heap on their way to disk |
