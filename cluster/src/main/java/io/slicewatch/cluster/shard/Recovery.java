@@ -79,6 +79,9 @@ final class Recovery {
   /** The checkpoints to go back to if the twin does not come through. */
   private List<Long> fallback = List.of();
 
+  /** Those of the checkpoint that it has put aside. The lanes may be trimmed up to them. */
+  private Map<Integer, Long> ownOffsets = Map.of();
+
   private @Nullable StateReader loading;
   private @Nullable Transfer transfer;
   private @Nullable EmptyStart emptyStart;
@@ -162,6 +165,7 @@ final class Recovery {
     if (twin == null || !(isBetter || awaitsUpgradeOf(twin, reader))) {
       return false;
     }
+    ownOffsets = reader.offsets();
     reader.close();
     file.close();
     loading = null;
@@ -333,6 +337,9 @@ final class Recovery {
     }
     try {
       page.chunks().forEach(current.reader::add);
+      if (!fallback.isEmpty() && isBehindOwn(current.reader.offsets())) {
+        throw new IllegalArgumentException("it is older than this copy's own checkpoint");
+      }
       if (!page.last()) {
         return;
       }
@@ -346,6 +353,11 @@ final class Recovery {
       Shard.LOG.info("{} took its twin's state in place of its own checkpoint", home);
     }
     goOn();
+  }
+
+  private boolean isBehindOwn(Map<Integer, Long> offsets) {
+    return offsets.entrySet().stream()
+        .anyMatch(lane -> lane.getValue() < ownOffsets.getOrDefault(lane.getKey(), 0L));
   }
 
   private void goOn() {

@@ -87,13 +87,17 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
+  /** Where the lanes must be read from, once the first chunk has said so. */
+  Map<Integer, Long> offsets() {
+    return header == null ? Map.of() : header.offsets();
+  }
+
   /** Whether a lane has lost entries that this state has not had. */
   boolean lacksLostEntries() {
-    Map<Integer, Long> offsets = header == null ? Map.of() : header.offsets();
     return home.map().lanes().stream()
         .anyMatch(lane -> {
           Loss loss = lane.open().loss();
-          return loss != null && offsets.getOrDefault(lane.id(), 0L) < loss.endOffset();
+          return loss != null && offsets().getOrDefault(lane.id(), 0L) < loss.endOffset();
         });
   }
 
