@@ -1,6 +1,6 @@
 # N261: a copy replaced its checkpoint with an older state, and the lanes were trimmed past both twins'
 
-State: partly fixed
+State: fixed
 
 **Found by** the simulator, in seed 94003118. It has not been tried on real processes.
 
@@ -9,8 +9,6 @@ State: partly fixed
 **Cause.** A copy that loads its checkpoint takes its twin's state if that looks cheaper. This twin had just woken, and still took itself to be caught up. Its state was older than the copy's own checkpoint, which the next one replaced.
 The controller trims the lanes to the offsets that copies have reported, on the assumption that those never go back. It trimmed to the older report.
 
-**Fix.** A copy refuses a twin's state that is behind the checkpoint which it has put aside, and loads that.
+**Fix.** A copy refuses a twin's state that is behind the checkpoint which it has put aside, and loads that. So does one that takes it because their digests differ after an upgrade, which no test shows.
 
 **Test.** That seed, which failed before. It has no scripted test, so another change may hide the bug.
-
-**Left.** By reading: a copy that takes its twin's state because their digests differ after an upgrade makes no such comparison. That needs a twin that is behind, and the loss of both before the next checkpoint.

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.runtime.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,11 @@ final class Checkpoints {
   /** The time since the newest checkpoint was started, or -1 if none of this life is synced. */
   long ageNs() {
     return synced == null ? -1 : home.context.monotonicNs() - startedNs;
+  }
+
+  /** The offsets that it has reported last. */
+  Map<Integer, Long> offsets() {
+    return synced == null ? Map.of() : synced.offsets();
   }
 
   long sizeBytes() {

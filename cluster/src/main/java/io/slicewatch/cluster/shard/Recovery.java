@@ -100,7 +100,8 @@ final class Recovery {
   }
 
   /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
-  void startFrom(ShardCopy twin) {
+  void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
+    ownOffsets = reported;
     triedTwin = true;
     fallback = CheckpointFile.list(home);
     fetch(twin, home.range);

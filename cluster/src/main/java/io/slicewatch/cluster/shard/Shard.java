@@ -13,6 +13,7 @@ import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -147,8 +148,9 @@ public final class Shard implements Actor {
     ShardCopy twin = digests.takeBetterTwin();
     if (running != null && twin != null && home.map().isUp(twin.node())) {
       LOG.info("{} has had another past than copy {}, and takes its state", home, twin.id());
+      Map<Integer, Long> reported = running.checkpoints.offsets();
       dropState();
-      recovery.startFrom(twin);
+      recovery.startFrom(twin, reported);
     }
     if (running != null) {
       recoverIfTrimmed(running);
