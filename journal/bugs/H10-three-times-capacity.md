@@ -32,3 +32,4 @@ And the test below still fails. It needs lanes to push back within seconds when 
 also checks only a tenth to a quarter of its capacity, which has another cause. Every event of that test is a violation, and the verdict log is what falls behind.
 The simulated nodes are about a thousand times slower than real ones, so a relay's window of 6 MiB is minutes of work for that log. It then fails over, and each failover sends the window again. With the source left running, that went on for
 five minutes, until the costs were lifted and all 50,000 violations came. With one violation in a hundred the run ended by itself, but up to 110 s late. So a fix of `Admission` alone will not make this test pass.
+Seed 94008920 is still three minutes behind long after its overload, as it was before this fix.
