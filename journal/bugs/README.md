@@ -248,6 +248,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
 | [N250](N250-newcomer-late-after-a-guess.md) | open | a newcomer's events are refused as late after a guess of the time |
 | [N260](N260-first-post-late-on-a-busy-cluster.md) | fixed | on a busy cluster, a rule's very first post was called late |
+| [N261](N261-a-checkpoint-goes-backwards.md) | fixed | a copy replaced its checkpoint with an older state, and the lanes were trimmed past both twins' |
 | [N270](N270-restarted-node-delays-retries.md) | fixed | a node that restarted while it was cut off still made clients wait |
 | [N271](N271-second-call-to-the-same-node.md) | fixed | a relay's second call went to the same paused node, under another name |
 | [N272](N272-second-calls-swamp-an-agent.md) | fixed | second calls swamped an agent that had many sources |
