@@ -56,7 +56,8 @@ sealed interface Note {
    * A source's new phase.
    *
    * @param gapId its open gap, or 0
-   * @param sinceNs where that gap starts, or when the source ended
+   * @param sinceNs where that gap starts, or when the source ended. If it is watched, the earliest
+   *     that it may still owe from before its floor, or 0
    */
   record Standing(int ref, Phase phase, long gapId, long sinceNs) implements Note {}
 

@@ -92,6 +92,7 @@ final class Registry {
     }
     if (source.missingFromNs == 0) {
       watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
+      gaps.noteArrears(source);
     }
     return source;
   }

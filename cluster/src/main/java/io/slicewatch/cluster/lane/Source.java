@@ -141,6 +141,11 @@ final class Source {
     return phase == Note.Phase.CLOSED || phase == Note.Phase.RETIRED;
   }
 
+  /** Whether the log says that it is watched, and has yet to promise as far as its floor. */
+  boolean isInArrears() {
+    return phase == Note.Phase.WATCHED && sinceNs != 0;
+  }
+
   boolean hasOpenGap() {
     return gapId != 0;
   }

@@ -63,6 +63,18 @@ final class SourceGaps {
     }
   }
 
+  /**
+   * Tells the next primary whether a source may still owe events from before its floor, as a
+   * newcomer may. Otherwise the frontier stands for its promises.
+   */
+  void noteArrears(Source source) {
+    boolean isBehind = source.promiseNs < draft.state().floorNs(source);
+    if (source.phase == Note.Phase.WATCHED && isBehind != source.isInArrears()) {
+      long sinceNs = isBehind ? source.promiseNs + 1 : 0;
+      draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, sinceNs));
+    }
+  }
+
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
     open(source, source.promiseNs + 1);

@@ -66,7 +66,8 @@ final class Watch {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED;
       source.awaitsReconnect = source.holdsFrontier;
       source.heardAtNs = -source.silentNs;
-      source.promiseNs = source.holdsFrontier ? state.floorNs(source) : source.sinceNs - 1;
+      boolean hasReachedFloor = source.holdsFrontier && !source.isInArrears();
+      source.promiseNs = hasReachedFloor ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
           Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
     }
@@ -173,6 +174,7 @@ final class Watch {
   }
 
   private boolean isStillAwaited(Source source, long sourceWaitNs) {
+    gaps.noteArrears(source);
     gaps.noteSilence(source, silentForNs(source) / SILENCE_STEP_NS * SILENCE_STEP_NS);
     if (silentForNs(source) > sourceWaitNs
         && listenedNs > Math.min(sourceWaitNs, SILENCE_STEP_NS)) {

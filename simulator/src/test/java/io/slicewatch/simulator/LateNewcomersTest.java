@@ -1,0 +1,113 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sources whose first events are older than what their lane has passed at their first contact. */
+class LateNewcomersTest extends ClusterScenario {
+  private static final String RULES =
+      """
+      event hold(hold: key)
+      event capture(hold: key)
+
+      rule settled per hold {
+        state start { on hold -> open }
+        state open  { on capture -> done
+                      after 3s fail "unsettled" -> done }
+      }
+      """;
+
+  private final Operator operator = new Operator(cluster);
+
+  LateNewcomersTest() {
+    super(Shape.PLAIN, RULES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatDiesAfterItsHelloLeavesAGapOverItsFirstEvent(boolean failsOver) {
+    connect("holds", "hold").emit("hold", Map.of("hold", "h"));
+    run(1_000);
+    long capturedNs = world.trueTimeNs();
+    Application captures = captureUnheard("h");
+    assertThat(subscriber.violations()).hasSize(1);
+
+    world.network().healAll();
+    assertThat(world.runUntil(captures::isWatched, Duration.ofSeconds(10))).isTrue();
+    loseForGood(captures, failsOver);
+
+    assertThat(gaps())
+        .anyMatch(gap -> gap.fromNs() <= capturedNs && capturedNs <= gap.untilNs());
+    assertThat(subscriber.verdicts())
+        .extracting(Verdict::withdraws)
+        .contains(subscriber.violations().getFirst().id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHadCaughtUpLeavesNoGapInWhatItPromised(boolean failsOver) {
+    connect("holds", "hold");
+    Application captures = captureUnheard("other");
+    world.network().healAll();
+    assertThat(world.runUntil(captures::isWatched, Duration.ofSeconds(10))).isTrue();
+    long promisedNs = world.trueTimeNs();
+    run(3_000);
+    loseForGood(captures, failsOver);
+
+    assertThat(gaps())
+        .filteredOn(gap -> gap.cause().equals("died"))
+        .isNotEmpty()
+        .allMatch(gap -> gap.fromNs() > promisedNs);
+  }
+
+  private Application captureUnheard(String hold) {
+    Application captures =
+        new Application(
+            cluster, "captures", List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
+    world.network().isolate(captures.host().id());
+    captures.emit("capture", Map.of("hold", hold));
+    run(8_000);
+    return captures;
+  }
+
+  private void loseForGood(Application source, boolean failsOver) {
+    world.network().isolate(source.host().id());
+    source.losePower(false);
+    if (failsOver) {
+      LogChain lane =
+          cluster.map().lanes().stream()
+              .filter(one ->
+                  ((LaneStatus) ask(one, new LaneMessage.Query(true)))
+                      .sources().stream().anyMatch(known -> known.name().equals(source.name())))
+              .findFirst()
+              .orElseThrow();
+      world.host(lane.primary().node()).kill();
+    }
+    run(10_000);
+    cluster.map().lanes().forEach(lane -> ask(lane, new LaneMessage.Retire(Set.of(source.name()), null)));
+    run(5_000);
+  }
+
+  private Message ask(LogChain lane, Message request) {
+    return operator.await(lane.primary(), request, Duration.ofSeconds(1)).orElseThrow();
+  }
+
+  private List<Verdict.Gap> gaps() {
+    return subscriber.verdicts().stream().flatMap(verdict -> verdict.gaps().stream()).toList();
+  }
+}
