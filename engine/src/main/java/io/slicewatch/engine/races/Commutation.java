@@ -48,6 +48,7 @@ final class Commutation {
 
   private final BitSet observers = new BitSet();
   private final BitSet computingObservers = new BitSet();
+  private final BitSet computingSums = new BitSet();
   private final BitSet fieldless = new BitSet();
   private final BitSet timeReaders = new BitSet();
   private final BitSet steeredByTime = new BitSet();
@@ -77,6 +78,10 @@ final class Commutation {
         lines.addAll(lines(trigger, state));
         sumTargets[trigger][state] = sumTarget(trigger, state);
         roughStates[trigger].set(state, isSum(trigger, state) && isRough(trigger, state));
+        if (isSum(trigger, state)
+            && lines(trigger, state).stream().anyMatch(Commutation::hasArithmetic)) {
+          computingSums.set(trigger);
+        }
         if (isSteeredBy(Expr.Time.class, lines(trigger, state))) {
           steeredByTime.set(trigger);
         }
@@ -85,10 +90,7 @@ final class Commutation {
           trigger,
           lines.stream().allMatch(on -> on.target() == Line.STAY && on.assignments().isEmpty()));
       computingObservers.set(
-          trigger,
-          observers.get(trigger)
-              && lines.stream()
-                  .anyMatch(on -> on.guard() != null && Expr.hasArithmetic(on.guard())));
+          trigger, observers.get(trigger) && lines.stream().anyMatch(Commutation::hasArithmetic));
       fieldless.set(
           trigger, lines.stream().noneMatch(on -> Formulas.effectReads(on, Expr.FieldRef.class)));
       timeReaders.set(
@@ -97,6 +99,11 @@ final class Commutation {
           trigger,
           lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.VariableRef.class)));
     }
+  }
+
+  private static boolean hasArithmetic(Transition line) {
+    return (line.guard() != null && Expr.hasArithmetic(line.guard()))
+        || line.assignments().stream().anyMatch(set -> Expr.hasArithmetic(set.value()));
   }
 
   private static int[] timerFamilies(Rule text) {
@@ -164,6 +171,15 @@ final class Commutation {
 
   boolean hasObserversThatCompute() {
     return !computingObservers.isEmpty();
+  }
+
+  /** Whether a trigger's orders may go untried, as an observer or a sum, though it can overflow. */
+  boolean mayFreezeUntried(int trigger) {
+    return computingObservers.get(trigger) || computingSums.get(trigger);
+  }
+
+  boolean mayFreezeUntried() {
+    return !computingObservers.isEmpty() || !computingSums.isEmpty();
   }
 
   boolean hasWriters() {

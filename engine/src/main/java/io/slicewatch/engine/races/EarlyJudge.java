@@ -98,7 +98,7 @@ public final class EarlyJudge {
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
         Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null, storedErrorNs);
         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
-        if (isNearCut || !ruling.stands()) {
+        if (isNearCut || !ruling.stands() || margins.mayMeetOverflow(i, steps.met(trace))) {
           return false;
         }
       }

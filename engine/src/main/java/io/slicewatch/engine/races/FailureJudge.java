@@ -55,9 +55,9 @@ final class FailureJudge {
   boolean isUnsure(RuleRaces races, Verdict verdict) {
     Commutation commutation = races.commutation();
     if (verdict.evidence().isEmpty() || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
-      return commutation.hasObserversThatCompute() && mayHaveFrozenInTime(races, verdict);
+      return commutation.mayFreezeUntried() && mayHaveFrozenInTime(races, verdict);
     } else if (!(commutation.hasGuardsOnTimeOrVariables()
-        || commutation.hasObserversThatCompute()
+        || commutation.mayFreezeUntried()
         || (commutation.hasWriters() && !partlyLate().isEmpty()))) {
       return false;
     }
@@ -94,7 +94,9 @@ final class FailureJudge {
     return false;
   }
 
-  /** Whether an observer that may have come before a deadline overflows on its instance. */
+  /**
+   * Whether an observer or a sum that may have come before a deadline overflows on its instance.
+   */
   private boolean mayHaveFrozenInTime(RuleRaces races, Verdict timeout) {
     Binding binding = Binding.of(races.rule(), timeout.binding());
     InstanceState due = races.steps().read(engine, binding).own();

@@ -240,12 +240,13 @@ final class Margins {
   }
 
   /**
-   * Whether an observer that may have come before an event overflows on the instance that it met.
+   * Whether an observer or a sum that may have come before an event overflows on the instance that
+   * it met.
    */
   boolean mayMeetOverflow(int index, InstanceState met) {
     return met.isLive()
         && !isOfOneSource
-        && triggers.stream().anyMatch(steps.commutation::computes)
+        && triggers.stream().anyMatch(steps.commutation::mayFreezeUntried)
         && !unordered(index, i -> i > index && overflows(i, met), 1).isEmpty();
   }
 
@@ -258,7 +259,7 @@ final class Margins {
 
   private boolean overflows(int index, InstanceState met) {
     SliceEvent event = slice.get(index);
-    return steps.commutation.computes(event.trigger()) && steps.overflows(event, met);
+    return steps.commutation.mayFreezeUntried(event.trigger()) && steps.overflows(event, met);
   }
 
   /** Up to so many of the wanted events that are not known to come before or after one. */

@@ -24,6 +24,14 @@ final class OverflowsInRacesTest extends StampedScenarios {
             state shut  { on use fail "shut" }
           }
           """;
+  private static final String REENTERING =
+      EVENTS
+          + """
+          rule r per k {
+            state start { on test if n + 2 > 0 -> start
+                          on use fail "used" }
+          }
+          """;
 
   @Test
   void aFailureThatItMayHaveComeBeforeIsASuspect() {
@@ -41,6 +49,24 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(1001, 5, "b", "test", 1);
 
     assertThat(failures(RULES)).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void alsoIfItsOrderWouldNotMatterButForTheOverflow() {
+    emit(0, 1, "a", "open");
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", Long.MAX_VALUE);
+
+    assertThat(failures(REENTERING)).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void butNotIfSuchAnEventFits() {
+    emit(0, 1, "a", "open");
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", 1);
+
+    assertThat(failures(REENTERING)).containsExactly("violation 1000");
   }
 
   @Test
