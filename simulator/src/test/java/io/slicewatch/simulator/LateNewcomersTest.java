@@ -51,8 +51,7 @@ class LateNewcomersTest extends ClusterScenario {
     assertThat(world.runUntil(captures::isWatched, Duration.ofSeconds(10))).isTrue();
     loseForGood(captures, failsOver);
 
-    assertThat(gaps())
-        .anyMatch(gap -> gap.fromNs() <= capturedNs && capturedNs <= gap.untilNs());
+    assertThat(gaps()).anyMatch(gap -> gap.fromNs() <= capturedNs && capturedNs <= gap.untilNs());
     assertThat(subscriber.verdicts())
         .extracting(Verdict::withdraws)
         .contains(subscriber.violations().getFirst().id());
@@ -99,7 +98,10 @@ class LateNewcomersTest extends ClusterScenario {
       world.host(lane.primary().node()).kill();
     }
     run(10_000);
-    cluster.map().lanes().forEach(lane -> ask(lane, new LaneMessage.Retire(Set.of(source.name()), null)));
+    cluster
+        .map()
+        .lanes()
+        .forEach(lane -> ask(lane, new LaneMessage.Retire(Set.of(source.name()), null)));
     run(5_000);
   }
 

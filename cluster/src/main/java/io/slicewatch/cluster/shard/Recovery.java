@@ -162,11 +162,16 @@ final class Recovery {
     if (twin == null || !(isBetter || awaitsUpgradeOf(twin, reader))) {
       return false;
     }
+    boolean needsTwin = reader.lacksLostEntries() || reader.isOfOlderFormat();
     reader.close();
     file.close();
     loading = null;
     fallback = numbers;
-    fetch(twin, home.range);
+    Transfer started = fetch(twin, home.range);
+    if (!needsTwin) {
+      // The lanes may at any moment be trimmed up to the checkpoint, since it has been reported.
+      started.reader.refuseOlderThan(reader);
+    }
     return true;
   }
 
@@ -241,11 +246,13 @@ final class Recovery {
     after(RETRY_NS, () -> askLanes(start));
   }
 
-  private void fetch(ShardCopy donor, PositionRange range) {
+  private Transfer fetch(ShardCopy donor, PositionRange range) {
     phase = ShardStatus.FETCHING + " from copy %d on node %d".formatted(donor.id(), donor.node());
     long id = home.context.random().nextLong();
-    transfer = new Transfer(id, donor, range, new StateReader(home, range));
-    ask(transfer);
+    Transfer started = new Transfer(id, donor, range, new StateReader(home, range));
+    transfer = started;
+    ask(started);
+    return started;
   }
 
   /**

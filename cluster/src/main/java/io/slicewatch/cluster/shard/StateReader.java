@@ -40,12 +40,18 @@ final class StateReader {
   private final int change;
   private @Nullable StateHeader header;
   private int verdictBatches;
+  private Map<Integer, Long> leastOffsets = Map.of();
 
   StateReader(Home home, PositionRange range) {
     this.home = home;
     this.change = home.change();
     this.engine = home.newEngine(range);
     this.restore = engine.restore();
+  }
+
+  /** Has it refuse a state that is behind another's in any lane. */
+  void refuseOlderThan(StateReader other) {
+    leastOffsets = other.header == null ? Map.of() : other.header.offsets();
   }
 
   void add(byte[] chunk) {
@@ -74,6 +80,11 @@ final class StateReader {
     }
     if (!home.canReadFrom(read.offsets())) {
       throw new IllegalArgumentException("the lanes no longer reach back to it");
+    }
+    if (leastOffsets.entrySet().stream()
+        .anyMatch(least ->
+            read.offsets().getOrDefault(least.getKey(), Long.MAX_VALUE) < least.getValue())) {
+      throw new IllegalArgumentException("it is older than this copy's own checkpoint");
     }
     return read;
   }
