@@ -25,3 +25,5 @@ which outages had held 12 s further back than need be. That errs only towards do
 
 Of 1,200 new seeds from 92002000, 1,196 passed. Three broke `SCOUT_AGREES`, which is V23, and 92002535 had a guess of the time that no fault explains. That one was not traced. Nor was 91003123 without `SOURCE_HOST_LOSS`, `SOURCE_OVERFLOW`
 and `OVERLOAD`, in which an earlier build did not release what a newcomer's `clock` gap held back.
+
+A run of new seeds from 94000000 found N311 to N315. Seed 94000584 (a needless suspect under a guess of the time), 94008920 (no recovery from an overload), and guesses that no fault explains, such as 94003368, were not traced.

@@ -10,6 +10,9 @@ A source that had started in the outage had an event that was never accepted, th
 **Cause,** from the history and from reading. The source dates its first events by counting back from the guessed time, which puts them before what had been judged. Emitters that ran on may not have been heard because
 their queries to both nodes still hung from before the cut, which they give up after 5 s, while the election waits 1.5 s.
 
-**Not tried.** It was found too late. The election could wait longer for a witness before it guesses, or a lane could take such events at the end of the guess's gap.
+A replay showed that no node had a witness in the 1.5 s, and that the events were dated 5 s early and refused. Each is reported as a `late` gap. The hung queries were not confirmed.
+
+**Design,** not built. `DirectoryWatch.askNext` skips a node that has a query open, so with two nodes a hung pair silences the emitter. It could replace the oldest after about 1 s, while no other address is free, keeping the old one open for slow networks.
+That makes the guess rarer. Where it is still needed, a lane would have to take a newcomer's events from inside the guess's gap at that gap's end. The first changes every seed's history, and neither is small.
 
 **Test.** Seed 91006214 in `seeds.csv`. It has no scripted test, so another change may hide it.

@@ -1,0 +1,13 @@
+# N315: a time that a timer stored forgot the error of the event that started it
+
+State: open
+
+**Found by** the simulator, in seed 94008093.
+
+**How it showed.** An event that was lifted by 410 ms started a timer, whose line did `set t = time`. A later event failed on `time - t <= 2500ms`, with 2.25 s by the stamps and 2.66 s in truth. That was a false violation.
+
+**Cause.** `StoredTimes` remembers a badly timed event only if one of its own `on` lines stores `time`. A deadline is as wrong as the event that began its timer, but `after` lines are not looked at.
+
+**Design.** If an `after` line stores `time`, count every trigger that enters a state with a timer as storing, and add the timers' durations to how long an error is remembered.
+
+**Test.** `TimesThatTimersStoreTest`, which is expected to fail, and the seed in `seeds.csv`.
