@@ -1,6 +1,6 @@
 # N315: a time that a timer stored forgot the error of the event that started it
 
-State: open
+State: fixed
 
 **Found by** the simulator, in seed 94008093.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `StoredTimes` remembers a badly timed event only if one of its own `on` lines stores `time`. A deadline is as wrong as the event that began its timer, but `after` lines are not looked at.
 
-**Design.** If an `after` line stores `time`, count every trigger that enters a state with a timer as storing, and add the timers' durations to how long an error is remembered.
+**Fix.** If an `after` line stores `time`, every trigger that enters a state with a timer counts as storing, and its error is remembered for as much longer as the timers add up to.
 
-**Test.** `TimesThatTimersStoreTest`, which is expected to fail, and the seed in `seeds.csv`.
+**Test.** `TimesThatTimersStoreTest`, and the seed.
+
+**Cost.** After a badly timed event, such a rule allows for its error in more guards.

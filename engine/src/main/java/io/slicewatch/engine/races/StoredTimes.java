@@ -84,15 +84,32 @@ final class StoredTimes {
             .distinct()
             .reduce(0, Times::plus);
     this.computesDurations = totalNs == 0 || parts.stream().anyMatch(StoredTimes::scalesDuration);
+    List<State> timed = text.states().stream().filter(state -> state.deadline() != null).toList();
+    boolean timersStore =
+        timed.stream().flatMap(state -> state.after().stream()).anyMatch(StoredTimes::storesTime);
+    long spanNs = timersStore ? Times.plus(totalNs, waitsNs(timed)) : totalNs;
     this.memoryNs =
-        Math.max(computesDurations ? DAY_NS : 0, Times.plus(totalNs, 2 * Protocol.MAX_ERROR_NS));
+        Math.max(computesDurations ? DAY_NS : 0, Times.plus(spanNs, 2 * Protocol.MAX_ERROR_NS));
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
     for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
-      if (line.assignments().stream()
-          .anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class))) {
+      boolean startsTimer = line.target() >= 0 && timed.contains(text.states().get(line.target()));
+      if (storesTime(line) || (timersStore && startsTimer)) {
         line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
       }
     }
+  }
+
+  private static boolean storesTime(Transition line) {
+    return line.assignments().stream()
+        .anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class));
+  }
+
+  /** The sum of some states' waits, of which a computed one counts as a day. */
+  private static long waitsNs(List<State> timed) {
+    return timed.stream()
+        .mapToLong(
+            state -> state.deadline() instanceof Deadline.After after ? after.durationNs() : DAY_NS)
+        .reduce(0, Times::plus);
   }
 
   /** The triggers that can store a deadline's time while another timer goes on running. */

@@ -2,7 +2,6 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A time that a timer stores is as wrong as the event that started the timer. */
@@ -19,7 +18,6 @@ final class TimesThatTimersStoreTest extends StampedScenarios {
       """;
 
   @Test
-  @KnownBug("N315")
   void aGuardThatItsErrorCouldTurnGivesASuspect() {
     emit(1000, 400, "a", "open");
     emit(8300, 1, "b", "use");
