@@ -248,7 +248,6 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
 | [N250](N250-newcomer-late-after-a-guess.md) | open | a newcomer's events are refused as late after a guess of the time |
 | [N260](N260-first-post-late-on-a-busy-cluster.md) | fixed | on a busy cluster, a rule's very first post was called late |
-| [N261](N261-a-checkpoint-goes-backwards.md) | fixed | a copy replaced its checkpoint with an older state, and the lanes were trimmed past both twins' |
 | [N270](N270-restarted-node-delays-retries.md) | fixed | a node that restarted while it was cut off still made clients wait |
 | [N271](N271-second-call-to-the-same-node.md) | fixed | a relay's second call went to the same paused node, under another name |
 | [N272](N272-second-calls-swamp-an-agent.md) | fixed | second calls swamped an agent that had many sources |
@@ -266,3 +265,9 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N300](N300-silent-host-after-an-edit.md) | fixed | after an edit to `beat every T`, a host that had just fallen silent got no verdict |
 | [N301](N301-kept-races-on-disk-crash-a-shard.md) | fixed | with a million kept races on disk, a shard threw and reloaded |
 | [N302](N302-kept-races-exhaust-the-heap.md) | fixed | bindings that races left in doubt exhausted the heap on their way to disk |
+| [N310](N310-newcomers-gap-after-a-failover.md) | partly fixed | after a failover, a newcomer's gap left out its first events |
+| [N311](N311-failure-races-with-a-sum-that-overflows.md) | fixed | a failure that raced with an overflowing sum was a violation |
+| [N312](N312-copy-takes-an-older-state.md) | fixed | both copies of a shard fell behind the trimmed lanes |
+| [N314](N314-own-times-late-after-a-silence.md) | open | a source with its own times had events refused just after a silence |
+| [N315](N315-timer-stores-a-bad-time.md) | fixed | a time that a timer stored forgot the error of the event that started it |
+| [N321](N321-new-leader-forgets-a-short-stop.md) | fixed | a new leader forgot that its clock had stopped for 15 ms |

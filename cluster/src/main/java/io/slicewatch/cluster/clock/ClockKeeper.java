@@ -2,8 +2,10 @@ package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +41,9 @@ public final class ClockKeeper {
 
   /** One round of probes takes a push to the others, and the next brings word of it. */
   private static final long PUSH_HEARD_WITHIN_NS = Duration.ofMillis(500).toNanos();
+
+  /** The uptime is too coarse to be sure to show a stop that is no longer than this. */
+  private static final long SHORT_STOP_NS = 3 * Uptime.GRAIN_NS;
 
   private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
 
@@ -84,6 +89,7 @@ public final class ClockKeeper {
     this.lean = new Lean(nowNs);
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
+    clock.noticeStopAnew();
   }
 
   /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
@@ -270,14 +276,21 @@ public final class ClockKeeper {
     gainedAtNs = nowNs;
   }
 
-  /** It takes most of the nodes, so that one whose clock has jumped ahead moves nobody. */
+  /**
+   * It takes most of the nodes, so that one whose clock has jumped ahead moves nobody. One will do
+   * for a short stop that the wall clock shows too, since the rest may have their time from here.
+   */
   private void catchUp(long nowNs, long claimLastsNs) {
     claims.values().removeIf(claim -> nowNs - claim.atNs() > claimLastsNs);
     List<Long> lows =
         claims.values().stream()
             .map(claim -> claim.lowOffsetNs() - Protocol.driftNs(nowNs - claim.atNs()))
             .toList();
-    long behindNs = ClockElection.median(lows) - clock.targetOffsetNs();
+    long stoppedNs = clock.stoppedNs();
+    long shownNs = clock.targetOffsetNs() + (stoppedNs <= SHORT_STOP_NS ? stoppedNs : 0);
+    long behindNs =
+        Math.max(ClockElection.median(lows), Math.min(Collections.max(lows), shownNs))
+            - clock.targetOffsetNs();
     if (behindNs > 0) {
       boolean isUnproved =
           behindNs - clock.stoppedNs() > SlewedClock.AGREEING_NS

@@ -304,6 +304,11 @@ public final class SlewedClock implements ClusterClock {
     stoppedBeforeNs = stoppedNs();
   }
 
+  /** Call this on becoming the leader: no probe before that has told against a stop. */
+  synchronized void noticeStopAnew() {
+    stopNoticedNs = look();
+  }
+
   /** Widens the error until the next {@link #bound}, for a leader that is this much earlier. */
   synchronized void dispute(long behindNs) {
     disputeNs = behindNs;
