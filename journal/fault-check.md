@@ -182,3 +182,8 @@ Each new fault was run at least once, in batches of six to eight on four shared 
 | With every client, `LocalFaultsTest` overloaded two cores and failed. So did two clusters on four | The test keeps the clients that it had. In that run `status` twice showed a lag of over 80 s and no wait for the cluster, which was not followed up |
 
 With the old clients but a lane's primary as the victim of the empty disk, that test took over 90 s to recover on two cores that others used too, where it usually takes 20 s. The cause was not found. The test keeps its old victims.
+
+## A rule's first post
+
+`LocalFaultsTest` failed once with needless doubt. Its first `ship` is posted 3 s in, just as its first fault strikes, and that time the post met the failover. No lane waits for the very first post to a rule, so it was accepted and
+was also late news, as [the manual](../docs/http.md) says. The check did not know that. It now allows doubt for the events of that one post, and only if a fault overlaps it. The timing and the workload are unchanged.
