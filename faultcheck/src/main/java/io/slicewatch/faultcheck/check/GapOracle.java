@@ -191,7 +191,8 @@ final class GapOracle {
   private boolean isOfLateFirstPost(Verdict report) {
     return report.blames("late")
         && lateFirstPosts.stream()
-            .anyMatch(post -> post.rule.equals(report.rule()) && post.time.contains(report.timeNs()));
+            .anyMatch(
+                post -> post.rule.equals(report.rule()) && post.time.contains(report.timeNs()));
   }
 
   private Span arrival(String type, Sent story) {
