@@ -182,7 +182,7 @@ final class GapOracle {
       Span time = event.time();
       if (time.latestNs() == all.getFirst().time().latestNs()
           && faults.stream().anyMatch(time::overlaps)) {
-        doubt(new Slice(rule, event.key()), Truth.YES);
+        doubt(new Slice(rule, event.key()), Truth.MAYBE);
         lateFirstPosts.add(new Stretch(rule, time.widened(SECOND)));
       }
     }
