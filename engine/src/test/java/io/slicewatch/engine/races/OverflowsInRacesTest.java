@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event that only tests an instance still freezes it, if its arithmetic overflows. */
 final class OverflowsInRacesTest extends StampedScenarios {
@@ -104,6 +106,33 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(2000, 5, "a", "use");
 
     assertThat(failures(RULES)).containsExactly("suspect 2000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"if n + n > 7 -> start", "set v = v + n * 2", "set v = v + n"})
+  void soIsAFailureThatRacesWithASumThatOverflows(String effect) {
+    emit(0, 1, "a", "test", 1);
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", Long.MAX_VALUE);
+
+    assertThat(failures(withSum(effect))).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void anyNumberOfSumsThatFitMayRace() {
+    for (int i = 0; i < 100; i++) {
+      emit(1000, 5, "b" + i, "test", i);
+    }
+    emit(1001, 5, "c", "use");
+
+    assertThat(failures(withSum("set v = v + n * 2"))).containsExactly("violation 1001");
+  }
+
+  private static String withSum(String effect) {
+    return EVENTS
+        + "rule r per k { var v: int = 0 state start { on use fail \"used\" on test "
+        + effect
+        + " } }";
   }
 
   @Test
