@@ -72,7 +72,10 @@ public interface GapHooks {
   /** The rule is checked no further than this time, and nothing that is held for it is needed. */
   void abandoned(int rule, long checkedNs);
 
-  /** A step of a rule may truly have come so long after its time. Tell this even while idle. */
+  /**
+   * A step of a rule, or the failure that stands for it in another order, may truly have come so
+   * long after its time. Tell this even while idle.
+   */
   void mayBeLater(RuleVersion rule, long timeNs, long byNs);
 
   /**

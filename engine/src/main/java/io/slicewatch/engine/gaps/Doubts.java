@@ -18,7 +18,6 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -328,7 +327,7 @@ public final class Doubts implements GapHooks {
                 .starting(
                     engine.program().rule(rule),
                     verdict.timeNs(),
-                    Value.later(verdict.timeNs(), 2L * Protocol.MAX_ERROR_NS))
+                    Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS))
                 .isEmpty();
     if (isNearGap) {
       reach(engine.program().rule(rule), verdict.timeNs());

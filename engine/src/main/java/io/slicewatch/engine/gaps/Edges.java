@@ -269,7 +269,7 @@ final class Edges {
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs)
-            ? saving(timeNs, Math.max(startNs(binding), latestNs(binding, step)))
+            ? saving(timeNs, Math.max(startNs(binding), latestInAnyOrderNs(binding, step)))
             : List.of();
     if (!coming.isEmpty() && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
@@ -286,17 +286,28 @@ final class Edges {
         && saving(nowNs, cause.untilNs()).stream().anyMatch(gap -> causeIn(gap).overlaps(cause));
   }
 
-  /** The time by which a failure had truly happened, at this step or at one that races with it. */
+  /**
+   * The time by which a failure had truly happened, at this step or at one that races with it. It
+   * is never past the stretch's horizon, since twins may know different gaps from there on.
+   */
   long failedByNs(Binding binding, Occasion step) {
+    long latestNs = latestInAnyOrderNs(binding, step);
     return hasRaced(binding, step)
-        ? Value.later(step.timeNs(), MOST_OVERHANG_NS)
-        : latestNs(binding, step);
+        ? Math.max(latestNs, races().writtenByNs(binding, step.timeNs()))
+        : latestNs;
   }
 
   /** A gap that starts within the bound of an earlier step may be before this one too. */
   private long startNs(Binding binding) {
     Case stored = cases.find(binding);
     return stored == null ? Long.MIN_VALUE : stored.leeway.startNs();
+  }
+
+  /** Another order may fail later, and a gap until then may have spared that. */
+  private long latestInAnyOrderNs(Binding binding, Occasion step) {
+    long matchedNs = races().matchedByNs(step.id(VIOLATION, binding));
+    return Math.max(
+        latestNs(binding, step), Math.min(matchedNs, Value.later(step.timeNs(), MOST_OVERHANG_NS)));
   }
 
   private long latestNs(Binding binding, Occasion step) {

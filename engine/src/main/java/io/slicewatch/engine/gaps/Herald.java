@@ -114,8 +114,10 @@ final class Herald {
    */
   private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
-
-    long mostNs = ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
+    long mostNs =
+        sidetracks(rule).hasRacedSince(fromNs - Edges.MOST_OVERHANG_NS)
+            ? Edges.MOST_OVERHANG_NS
+            : ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
 
     long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;

@@ -143,6 +143,19 @@ final class FailureJudge {
                 && !races.commutation().isObserver(event.trigger()));
   }
 
+  /** See {@link RaceFacts#writtenByNs}. */
+  long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
+    Margins margins = slice(races, binding).margins;
+    return margins
+        .slice()
+        .subList(margins.firstFrom(timeNs - RACE_NS), margins.firstFrom(timeNs + 1))
+        .stream()
+        .filter(event -> !races.commutation().isObserver(event.trigger()))
+        .mapToLong(event -> event.span().lastNs())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   private Slice slice(RuleRaces races, Binding binding) {
     Key key = new Key(races.rule().index(), binding);
     Slice slice = longSlices.get(key);

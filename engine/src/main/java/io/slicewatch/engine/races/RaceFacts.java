@@ -63,6 +63,21 @@ public final class RaceFacts {
     return races != null && races.failures.meetsOthers(step);
   }
 
+  /**
+   * How late another order may have the failure that stands for a step's. It is the beginning of
+   * time if that is always the step's own.
+   */
+  public long matchedByNs(VerdictId step) {
+    return races == null ? Long.MIN_VALUE : races.failures.matchedByNs(step);
+  }
+
+  /** How late the events that can change a binding, up to a time in the trace, may have come. */
+  public long writtenByNs(Binding binding, long timeNs) {
+    return races == null || judge == null
+        ? Long.MIN_VALUE
+        : judge.writtenByNs(races, binding, timeNs);
+  }
+
   /** The time of the next {@linkplain SliceReplay#settlementsNs settlement}, or the end of time. */
   public long nextSettlementNs() {
     return races == null ? Long.MAX_VALUE : races.settlements.firstNs();

@@ -16,6 +16,7 @@ final class ReplayedFailures {
   private static final int SUSPECT = 1;
   private static final int TRIED = 2;
   private static final int MEETS_OTHERS = 4;
+  private static final int MATCHED = 8;
 
   private final BindingMap map;
 
@@ -51,6 +52,18 @@ final class ReplayedFailures {
   @Nullable Span triedAround(VerdictId violation) {
     byte[] bytes = isEmpty() ? null : map.get(key(TRIED, violation));
     return bytes == null ? null : Span.read(new ByteReader(bytes, 0, bytes.length));
+  }
+
+  /** See {@link SliceReplay#matched}. */
+  void matched(VerdictId violation, long byNs) {
+    ByteWriter out = new ByteWriter(Long.BYTES);
+    out.writeLong(byNs);
+    map.put(key(MATCHED, violation), out.toArray(), Long.MAX_VALUE);
+  }
+
+  long matchedByNs(VerdictId violation) {
+    byte[] bytes = isEmpty() ? null : map.get(key(MATCHED, violation));
+    return bytes == null ? Long.MIN_VALUE : new ByteReader(bytes, 0, bytes.length).readLong();
   }
 
   boolean isEmpty() {

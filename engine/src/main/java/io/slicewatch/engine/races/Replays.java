@@ -6,6 +6,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.races.SliceReplay.Matched;
 import io.slicewatch.engine.races.SliceReplay.Step;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.engine.races.SliceReplay.Tried;
@@ -32,6 +33,7 @@ final class Replays {
       RacedBinding kept,
       List<Step> suspects,
       List<Tried> tried,
+      List<Matched> matched,
       List<Step> meetingOthers,
       List<Long> settlementsNs,
       long undecidedNs) {}
@@ -198,6 +200,7 @@ final class Replays {
         replay.kept(),
         replay.suspects,
         replay.tried,
+        replay.matched,
         replay.meetingOthers,
         replay.settlementsNs,
         replay.undecidedNs());
@@ -215,6 +218,11 @@ final class Replays {
     }
     result.tried.forEach(
         each -> races.failures.tried(violationId(binding, each.step()), each.group()));
+    for (Matched each : result.matched) {
+      long timeNs = each.step().timeNs();
+      races.failures.matched(violationId(binding, each.step()), each.byNs());
+      engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs() - timeNs);
+    }
     result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
     races.settlements.put(binding, result.settlementsNs);
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);

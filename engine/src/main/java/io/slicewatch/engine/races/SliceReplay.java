@@ -41,11 +41,17 @@ final class SliceReplay {
   /** A failing step, and the times in the trace of its group's first and last events. */
   record Tried(Step step, Span group) {}
 
+  /** A failure, and the latest true time of the moves from its own until it was judged. */
+  record Matched(Step step, long byNs) {}
+
   /** The stretch's failures that are only suspects. */
   final List<Step> suspects = new ArrayList<>();
 
   /** The stretch's failures in groups whose every order was tried. */
   final List<Tried> tried = new ArrayList<>();
+
+  /** The stretch's failures that stand since each other order has one, perhaps at another step. */
+  final List<Matched> matched = new ArrayList<>();
 
   /** The stretch's failures and dropped events that meet another instance in some other order. */
   final List<Step> meetingOthers = new ArrayList<>();
@@ -65,7 +71,7 @@ final class SliceReplay {
   private final Observers observers;
 
   /** The step of each of {@link Doubt#unjudged}. */
-  private final List<Step> unjudged = new ArrayList<>();
+  private final List<Matched> unjudged = new ArrayList<>();
 
   private Scenario trace;
   private @Nullable Doubt doubt;
@@ -112,7 +118,7 @@ final class SliceReplay {
     this.observers = new Observers(steps, orders, writers, stretch, trace, all);
     if (doubt != null) {
       hasRaced = true;
-      doubt.unjudged().forEach(_ -> unjudged.add(Step.EARLIER));
+      doubt.unjudged().forEach(_ -> unjudged.add(new Matched(Step.EARLIER, Long.MIN_VALUE)));
     }
   }
 
@@ -160,7 +166,7 @@ final class SliceReplay {
         keptWriters = next;
       }
     }
-    unjudged.forEach(step -> undecided(step.timeNs));
+    unjudged.forEach(each -> undecided(each.step.timeNs));
     failUnplayed();
     meetUnplayed();
     observers.judge(
@@ -209,7 +215,7 @@ final class SliceReplay {
     boolean isNeeded =
         Math.min(Math.min(dueNs, trace.deadlineNs()), writers.timeNs(next)) <= stretch.untilNs
             || Math.min(dueNs, floorNs) <= observers.neededNs()
-            || unjudged.stream().anyMatch(step -> stretch.holds(step.timeNs));
+            || unjudged.stream().anyMatch(each -> stretch.holds(each.step.timeNs));
     differedBeforeMove = ownDiffers();
     doubtBeforeMove = doubt;
     if (!isNeeded) {
@@ -235,7 +241,7 @@ final class SliceReplay {
       fireInTrace(trace.firstOverdue());
     }
     reachedNs = Math.max(reachedNs, timeNs + 1);
-    judge(timeNs);
+    judge(timeNs, timeNs);
     doubt = doubt == null ? null : doubt.passing(timeNs, trace).settledAgainst(trace);
     if (findsSettlements && differedBeforeMove && !ownDiffers()) {
       // It counts as a step, so that what is kept never lies past a later stretch's settlement.
@@ -279,7 +285,7 @@ final class SliceReplay {
         awaitJudgment(new Step(event.timeNs(), event), event.span());
       }
     }
-    judge(Long.MIN_VALUE);
+    judge(Long.MIN_VALUE, span.lastNs());
     doubt = Objects.requireNonNull(doubt).settledAgainst(trace);
     int met = findsSettlements && !ownDiffers() ? metOthers.indexOf(true) : -1;
     if (met >= 0 && stretch.holds(group.get(met).timeNs())) {
@@ -333,17 +339,25 @@ final class SliceReplay {
     List<Failure> failures = new ArrayList<>(Objects.requireNonNull(doubt).unjudged());
     failures.add(new Failure(step.timeNs, span));
     doubt = doubt.withUnjudged(failures);
-    unjudged.add(step);
+    unjudged.add(new Matched(step, Long.MIN_VALUE));
   }
 
-  /** Judges failures in order, as far as that can be done when a true time has passed. */
-  private void judge(long passedNs) {
+  /**
+   * Judges failures in order, as far as that can be done when a true time has passed.
+   *
+   * @param movedNs the last move had truly happened by then
+   */
+  private void judge(long passedNs, long movedNs) {
+    unjudged.replaceAll(each -> new Matched(each.step, Math.max(each.byNs, movedNs)));
     while (doubt != null && !unjudged.isEmpty()) {
       Failure failure = doubt.unjudged().getFirst();
       if (doubt.failsThroughout(failure)) {
         doubt = doubt.reporting(failure);
+        if (stretch.holds(unjudged.getFirst().step.timeNs)) {
+          matched.add(unjudged.getFirst());
+        }
       } else if (failure.lastNs() <= passedNs && doubt.isAvoided(failure)) {
-        suspect(unjudged.getFirst());
+        suspect(unjudged.getFirst().step);
       } else {
         return;
       }

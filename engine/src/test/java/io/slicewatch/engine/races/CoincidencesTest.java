@@ -10,11 +10,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Failures that are spared only where error bounds meet a gap, a drop or a late event. */
 class CoincidencesTest extends StampedScenarios {
+  private static final String FAILS_EITHER_WAY =
+      "s0 { on b -> s1 } s1 { on b -> done  on d FAIL -> done  after 1s FAIL -> done }";
+
   static Stream<Arguments> coincidences() {
     return Stream.of(
         arguments(
@@ -91,13 +96,25 @@ class CoincidencesTest extends StampedScenarios {
   }
 
   /** In the other order the timer fails instead, but the late event would have come before that. */
-  @Test
-  @KnownBug("V11")
-  void aLateEventMayAvertTheFailureThatAnotherOrderHasLater() {
-    assertInDoubt(
-        "s0 { on b -> s1 } s1 { on b -> done  on d FAIL -> done  after 1s FAIL -> done }",
-        "b 2008 800; d 2690 50; late b 3415 10024",
-        2690);
+  @ParameterizedTest
+  @ValueSource(strings = {"late b 3415 10024", "gap b 3415 3500", "lost b 3415 1"})
+  void aMissingEventMayAvertTheFailureThatAnotherOrderHasLater(String missing) {
+    assertInDoubt(FAILS_EITHER_WAY, "b 2008 800; d 2690 50; " + missing, 2690);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"late b 4400 10024", "gap b 4400 4500"})
+  void alsoIfThatIsLaterThanAnyOneBound(String missing) {
+    assertInDoubt(FAILS_EITHER_WAY, "b 2600 900; d 2690 800; " + missing, 2690);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"late b 4200 10024", "gap b 4200 4300"})
+  void butNotOnceEveryOrderHasFailed(String missing) {
+    String rules = given(FAILS_EITHER_WAY, "b 2008 800; d 2690 50; " + missing);
+
+    assertThat(failures(rules)).contains("violation 2690");
+    assertThat(withdrawnMs(rules, 1)).isEmpty();
   }
 
   /** Only a, the gap's b, and c in that order spare it. Without the b, c is ignored either way. */
@@ -110,11 +127,20 @@ class CoincidencesTest extends StampedScenarios {
         5863);
   }
 
+  private void assertInDoubt(String states, String inputs, long ms) {
+    String rules = given(states, inputs);
+
+    assertThat(failures(rules))
+        .contains((withdrawnMs(rules, 1).contains(ms) ? "violation " : "suspect ") + ms)
+        .filteredOn(failure -> failure.endsWith(" " + ms))
+        .hasSize(1);
+  }
+
   /**
    * Each input is {@code [lost] TYPE MS BOUND}, {@code late TYPE MS PLACE}, or {@code gap} or
-   * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key.
+   * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key. Returns the rules.
    */
-  private void assertInDoubt(String states, String inputs, long ms) {
+  private String given(String states, String inputs) {
     for (String input : inputs.split("; ", -1)) {
       List<String> words = List.of(input.split(" ", -1)).reversed();
       String type = words.get(2);
@@ -138,17 +164,11 @@ class CoincidencesTest extends StampedScenarios {
         default -> emit(first, second, "at" + first, type);
       }
     }
-    String rules =
-        """
+    return         """
         event a(k: key, j: key) event b(k: key, j: key) event c(k: key, j: key)
         event d(k: key, j: key) event u(k: key, j: key) event p(k: key)
         rule r per k, j { %s }
         """
             .formatted(states.replaceAll("s\\d \\{", "state $0").replace("FAIL", "fail \"f\""));
-
-    assertThat(failures(rules))
-        .contains((withdrawnMs(rules, 1).contains(ms) ? "violation " : "suspect ") + ms)
-        .filteredOn(failure -> failure.endsWith(" " + ms))
-        .hasSize(1);
   }
 }
