@@ -21,7 +21,11 @@ final class FirstFormat {
       doubt = new Doubt(scenarios, List.of(), Math.max(untriedUntilNs, restartedByNs));
     }
     return new RacedBinding(
-        trace, doubt, in.readAll(each -> SliceEvent.readWithoutTimerStart(each, rule)));
+        trace, doubt, in.readAll(each -> SliceEvent.read(each, rule, FirstFormat::errors)));
+  }
+
+  private static StoredErrors errors(ByteReader in) {
+    return new StoredErrors(List.of(in.readCount()), false);
   }
 
   /** It had no list of refused sums. */

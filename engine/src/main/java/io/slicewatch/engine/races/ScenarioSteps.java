@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,10 +151,10 @@ final class ScenarioSteps {
   }
 
   /** How far the time from an earlier step, which a variable holds, to an event may be off. */
-  static long elapsedErrorNs(InstanceState met, SliceEvent event) {
+  static long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
     boolean hasExactTimer = met.hasOpenTimer() || met.deadlineNs() == met.due().firstNs();
     long usualNs = event.errorNs() == 0 && hasExactTimer ? 0 : StoredTimes.USUAL_ERROR_NS;
-    return event.errorNs() + Math.max(usualNs, event.storedErrorNs());
+    return event.errorNs() + Math.max(usualNs, event.met().errorNs(level));
   }
 
   /** Whether the error in its time could make an event take another line, or move a deadline. */
@@ -171,7 +172,7 @@ final class ScenarioSteps {
   Scenario asRows(Scenario trace, SliceEvent event) {
     return event.isLost()
         ? trace
-        : event(trace, event, Moment.inRow(event.timeNs(), event.errorNs())).getFirst();
+        : event(trace, event, _ -> Moment.inRow(event.timeNs(), event.errorNs())).getFirst();
   }
 
   /** Returns what an event may make of a scenario. */
@@ -185,10 +186,10 @@ final class ScenarioSteps {
         met = met.with(level, new InstanceState(own.state(), own.variables(), deadline));
       }
     }
-    return event(met, event, new Moment(event.timeNs(), event.timerStart(), event.span()));
+    return event(met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()));
   }
 
-  private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {
+  private List<Scenario> event(Scenario scenario, SliceEvent event, IntFunction<Moment> momentAt) {
     work++;
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
@@ -202,13 +203,14 @@ final class ScenarioSteps {
       if (!reaches(event, level) || !before.isLive()) {
         continue;
       }
+      Moment moment = momentAt.apply(level);
       List<Scenario> stepped = new ArrayList<>(outcomes.size());
       // If it has overtaken a deadline, then the two race.
       Span span =
           before.deadlineNs() < event.timeNs() && !before.hasOpenTimer()
               ? moment.racing().hull(before.deadline().racing())
               : moment.racing();
-      for (Taken taken : take(before, event, moment)) {
+      for (Taken taken : take(before, event, level, moment)) {
         Line line = taken.line;
         boolean isKept = !isCopy || (line == null ? !taken.after.isLive() : line.keepsCopy());
         for (Scenario outcome : outcomes) {
@@ -261,7 +263,7 @@ final class ScenarioSteps {
         : changed;
   }
 
-  private List<Taken> take(InstanceState before, SliceEvent event, Moment moment) {
+  private List<Taken> take(InstanceState before, SliceEvent event, int level, Moment moment) {
     Line[] lines = event.route().lines(before.state());
     if (lines.length == 0) {
       return List.of(new Taken(before, null));
@@ -275,7 +277,7 @@ final class ScenarioSteps {
     }
     List<Taken> all = new ArrayList<>(taken);
     for (int sign = -1; sign <= 1; sign += 2) {
-      long shiftNs = sign * elapsedErrorNs(before, event);
+      long shiftNs = sign * elapsedErrorNs(before, event, level);
       Taken other = take(before, lines, knowsFields, moment, shiftNs).getFirst();
       if (all.stream().noneMatch(each -> Objects.equals(each.line, other.line))) {
         all.add(other);

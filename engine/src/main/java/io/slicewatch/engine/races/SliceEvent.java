@@ -9,13 +9,13 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
+import java.util.function.Function;
 
 /**
  * An event as one rule sees it.
  *
  * @param span when it truly happened
- * @param timerStart when a timer that it starts counts from
- * @param storedErrorNs the worst unusual error of a time in the variables that it meets, or 0
+ * @param met the badly timed stored times that it may meet
  * @param isLost whether it was dropped, so that {@code bytes} has only its keys
  * @param place its index in the block that it came in, or {@link #STORED} if it was kept from
  *     before
@@ -26,7 +26,6 @@ record SliceEvent(
     Route route,
     long timeNs,
     Span span,
-    Span timerStart,
     long tagNs,
     long incarnation,
     boolean isLost,
@@ -34,7 +33,7 @@ record SliceEvent(
     byte[] bytes,
     int offset,
     int place,
-    int storedErrorNs,
+    StoredErrors met,
     boolean isSpread,
     Links.Causes causes) {
 
@@ -45,7 +44,6 @@ record SliceEvent(
         route,
         block.timeNs(event),
         new Span(block.earliestNs(event), block.latestNs(event)),
-        Span.around(block.timeNs(event), ErrorGrade.errorNs(block.errorGrade(event))),
         block.tagNs(event),
         sources.incarnation(block.source(event)),
         block.flags(event) != 0,
@@ -53,7 +51,7 @@ record SliceEvent(
         block.bytes(event),
         block.offset(event),
         event,
-        0,
+        StoredErrors.NONE,
         route.isReader() && !block.hasOwnTag(event),
         Links.Causes.NONE);
   }
@@ -64,12 +62,13 @@ record SliceEvent(
 
   /** How far a deadline that this event starts may be off, as a row would remember it. */
   int errorNs() {
-    return errorNs(timeNs, span);
-  }
-
-  private static int errorNs(long timeNs, Span span) {
     long widestNs = Math.max(timeNs - span.firstNs(), span.lastNs() - timeNs);
     return ErrorGrade.errorNs(ErrorGrade.of((int) widestNs));
+  }
+
+  /** When a timer that this event starts at a level counts from. */
+  Span timerStart(int level) {
+    return Span.around(timeNs, Math.max(errorNs(), met.inTimerNs(level)));
   }
 
   /** When a timer that this event starts counts from, as far as a row can tell. */
@@ -128,7 +127,6 @@ record SliceEvent(
         route,
         timeNs,
         span,
-        timerStart,
         tagNs,
         incarnation,
         isLost,
@@ -136,17 +134,17 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        storedErrorNs,
+        met,
         isSpread,
         causes);
   }
 
-  SliceEvent withTimerStart(Span start) {
+  /** This event, meeting stored times with errors. See {@link StoredTimes}. */
+  SliceEvent meeting(StoredErrors errors) {
     return new SliceEvent(
         route,
         timeNs,
         span,
-        start,
         tagNs,
         incarnation,
         isLost,
@@ -154,26 +152,7 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        storedErrorNs,
-        isSpread,
-        causes);
-  }
-
-  /** This event, meeting a stored time with an error. See {@link StoredTimes}. */
-  SliceEvent meeting(int errorNs) {
-    return new SliceEvent(
-        route,
-        timeNs,
-        span,
-        timerStart,
-        tagNs,
-        incarnation,
-        isLost,
-        levels,
-        bytes,
-        offset,
-        place,
-        errorNs,
+        errors,
         isSpread,
         causes);
   }
@@ -183,7 +162,6 @@ record SliceEvent(
         route,
         timeNs,
         span,
-        timerStart,
         tagNs,
         incarnation,
         isLost,
@@ -191,7 +169,7 @@ record SliceEvent(
         bytes,
         offset,
         place,
-        storedErrorNs,
+        met,
         isSpread,
         known);
   }
@@ -208,16 +186,15 @@ record SliceEvent(
     out.writeByte(isLost ? 1 : 0);
     out.writeVarint(levels);
     out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
-    out.writeVarint(storedErrorNs);
-    out.writeVarint(timeNs - timerStart.firstNs());
+    met.write(out);
   }
 
   static SliceEvent read(ByteReader in, RuleVersion rule) {
-    SliceEvent event = readWithoutTimerStart(in, rule);
-    return event.withTimerStart(Span.around(event.timeNs, in.readVarint()));
+    return read(in, rule, StoredErrors::read);
   }
 
-  static SliceEvent readWithoutTimerStart(ByteReader in, RuleVersion rule) {
+  static SliceEvent read(
+      ByteReader in, RuleVersion rule, Function<ByteReader, StoredErrors> errors) {
     Route route = rule.routes().get(in.readCount());
     long timeNs = in.readLong();
     Span span = new Span(timeNs - in.readVarint(), timeNs + in.readVarint());
@@ -225,7 +202,6 @@ record SliceEvent(
         route,
         timeNs,
         span,
-        Span.around(timeNs, errorNs(timeNs, span)),
         in.readVarint(),
         in.readLong(),
         in.readByte() != 0,
@@ -233,7 +209,7 @@ record SliceEvent(
         in.readBytes(),
         0,
         STORED,
-        in.readCount(),
+        errors.apply(in),
         false,
         Links.Causes.NONE);
   }

@@ -16,6 +16,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -215,29 +216,45 @@ final class StoredTimes {
     if (!isNeeded()) {
       return events;
     }
-    Map<Integer, Long> lastNsByError = new TreeMap<>();
-    rule.routes().stream()
-        .mapToInt(Route::mask)
-        .filter(mask -> map.size() > 0 && (mask & ~binding.mask()) == 0)
-        .distinct()
-        .forEach(mask -> read(binding.project(mask), cutNs, lastNsByError));
-    List<SliceEvent> marked = new ArrayList<>(events.size());
-    for (SliceEvent event : events) {
-      int worstNs = 0;
-      for (Map.Entry<Integer, Long> stored : lastNsByError.entrySet()) {
-        worstNs =
-            Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs;
-      }
-      SliceEvent met = event.meeting(worstNs);
-      marked.add(
-          decidesDeadlines && startingFromOld.get(event.trigger()) && worstNs > event.errorNs()
-              ? met.withTimerStart(Span.around(event.timeNs(), worstNs))
-              : met);
-      if (event.errorNs() > USUAL_ERROR_NS && storing.get(event.trigger())) {
-        lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);
+    List<int[]> byLevel =
+        Arrays.stream(rule.levels())
+            .mapToObj(level -> errorsNs(binding, level & binding.mask(), events, cutNs))
+            .toList();
+    List<SliceEvent> marked = new ArrayList<>(events);
+    for (int i = 0; i < marked.size(); i++) {
+      int index = i;
+      SliceEvent event = marked.get(index);
+      if (byLevel.getLast()[index] > 0) {
+        List<Integer> errorsNs = byLevel.stream().map(level -> level[index]).toList();
+        boolean startsTimer = decidesDeadlines && startingFromOld.get(event.trigger());
+        marked.set(index, event.meeting(new StoredErrors(errorsNs, startsTimer)));
       }
     }
     return marked;
+  }
+
+  /** That error for each event, in the instance that has only some of the binding's keys. */
+  private int[] errorsNs(Binding binding, int keys, List<SliceEvent> events, long cutNs) {
+    Map<Integer, Long> lastNsByError = new TreeMap<>();
+    rule.routes().stream()
+        .mapToInt(Route::mask)
+        .filter(mask -> map.size() > 0 && (mask & ~keys) == 0)
+        .distinct()
+        .forEach(mask -> read(binding.project(mask), cutNs, lastNsByError));
+    int[] worstNs = new int[events.size()];
+    for (int i = 0; i < worstNs.length; i++) {
+      SliceEvent event = events.get(i);
+      for (Map.Entry<Integer, Long> stored : lastNsByError.entrySet()) {
+        worstNs[i] =
+            Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs[i];
+      }
+      if (event.errorNs() > USUAL_ERROR_NS
+          && storing.get(event.trigger())
+          && (event.route().mask() & ~keys) == 0) {
+        lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);
+      }
+    }
+    return worstNs;
   }
 
   private void read(Binding binding, long untilNs, Map<Integer, Long> lastNsByError) {

@@ -72,6 +72,22 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
     assertThat(failures(SEQUENCE)).containsExactly("violation 9000");
   }
 
+  /** Only some engines know of the second gap when the first ends. */
+  @Test
+  void aRacedViolationThatAGapLetsGoDoesNotWaitForALaterGap() {
+    notice(
+        new GapNotice.Opened(at(500), new Gap(1, "s", List.of("h"), at(500), Gap.Reason.SILENT)));
+    race(1);
+    emit(2000, 2, "one", "use");
+    emit(2001, 2, "two", "a");
+    notice(new GapNotice.Ended(at(2200), 1, at(2200), true));
+    emit(2500, 2, "two", "c");
+    emit(2600, 2, "two", "c");
+    gap("h", 4000, 4100);
+
+    assertThat(failures(SEQUENCE)).containsExactly("suspect 2000", "violation 2000");
+  }
+
   @Test
   void ifTheGapProvesEmptyTheViolationsFollow() {
     race(1);

@@ -96,4 +96,25 @@ final class StoredTimesTest extends StampedScenarios {
                 "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 4s }"))
         .containsExactly("violation 4700", "violation 4885");
   }
+
+  @Test
+  void butAnEndedChildsIsNothingToItsParent() {
+    emit(0, 400, "slow", "child");
+    emit(3000, 1, "a", "parent");
+    emit(4700, 1, "b", "use");
+
+    assertThat(
+            failures(
+                """
+                event child(k: key, j: key) event parent(k: key) event use(k: key, j: key)
+                rule r per k, j {
+                  var t: int = 0
+                  state start { on child set t = time -> brief  on parent set t = time -> open }
+                  state brief { after 100ms -> done }
+                  state open  { at t + 1500ms -> shut }
+                  state shut  { on parent -> open  on use fail "shut" }
+                }
+                """))
+        .containsExactly("violation 4700");
+  }
 }
