@@ -9,7 +9,9 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.races.RaceFacts;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,11 @@ final class Edges {
   private final List<Binding> settled = new ArrayList<>();
 
   private long settledNs = Long.MIN_VALUE;
+
+  /** The parents whose deadline at the last instant was allowed for before it fired. */
+  private final Set<Binding> dueParents = new HashSet<>();
+
+  private long parentsDueNs = Long.MIN_VALUE;
 
   Edges(Cases cases, Ledger ledger, Supplier<RaceFacts> races) {
     this.cases = cases;
@@ -136,8 +143,32 @@ final class Edges {
         && (settledNs != event.timeNs() || settled.stream().noneMatch(binding::contains));
   }
 
-  /** Lets a gap that starts within the bound of a row's deadline have come before that. */
+  /**
+   * Lets a gap that starts within the bound of a row's deadline have come before that. Timers of
+   * one instant fire in any order, so a child first does this for its parents that are due too.
+   */
   void beforeTimer(Instance row, Case.TimerListener listener) {
+    long timeNs = row.deadlineNs();
+    if (timeNs != parentsDueNs) {
+      parentsDueNs = timeNs;
+      dueParents.clear();
+    }
+    if (!ledger.startsAnyAfter(timeNs) || dueParents.contains(row.binding())) {
+      return;
+    }
+    RuleShape shape = cases.shape();
+    for (int level = 0; level < shape.levelOf(row.binding().mask()); level++) {
+      Binding part = row.binding().project(shape.levels[level]);
+      Instance parent = dueParents.contains(part) ? null : cases.rowOf(part);
+      if (parent != null && parent.deadlineNs() == timeNs && allowForStart(parent, listener)) {
+        dueParents.add(part);
+      }
+    }
+    allowForStart(row, listener);
+  }
+
+  /** Tells whether there is such a gap. */
+  private boolean allowForStart(Instance row, Case.TimerListener listener) {
     long timeNs = row.deadlineNs();
     long latestNs = Value.later(timeNs, row.story().enteredErrorNs());
     Cause coming =
@@ -145,6 +176,7 @@ final class Edges {
     if (coming != null) {
       blurUnder(row.binding(), timeNs, coming, listener);
     }
+    return coming != null;
   }
 
   /** Whether a step may have met another instance than the trace's order gives it. */

@@ -6,6 +6,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
@@ -22,9 +23,11 @@ import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ final class RacingShards {
   private List<GapNotice> notices = List.of();
   private boolean isInterrupted;
   private int stepsPerTurn = 1;
+  private long stopPeriodNs;
   private @Nullable MemoryBudget budget;
   private Consumer<Engine> afterTurn = _ -> {};
 
@@ -138,6 +142,33 @@ final class RacingShards {
       finish(shard);
     }
     return this;
+  }
+
+  /**
+   * Runs one engine that restarts after some entries, as a twin may. Returns its digests at each
+   * multiple of a period, by rule and time.
+   */
+  Map<List<Long>, Long> digests(long periodNs, IntPredicate restartsAfter) {
+    Map<List<Long>, Long> digests = new HashMap<>();
+    stopPeriodNs = periodNs;
+    afterTurn =
+        engine ->
+            IntStream.range(0, program.rules().size())
+                .filter(rule -> engine.cutNs(rule) > 0 && engine.cutNs(rule) % periodNs == 0)
+                .forEach(rule ->
+                    digests.put(List.of((long) rule, engine.cutNs(rule)), engine.digest(rule)));
+    Shard shard = new Shard(PositionRange.ALL, 0);
+    for (int entries = 1; entries < log.size(); entries++) {
+      shard.runTo(entries, Long.MAX_VALUE);
+      if (restartsAfter.test(entries)) {
+        Shard old = shard;
+        shard = old.restarted(old.range);
+        old.engine.close();
+      }
+    }
+    shard.runTo(log.size(), Long.MAX_VALUE);
+    finish(shard);
+    return digests;
   }
 
   /** Runs two engines that are cut at a position, and merges them before the last entry. */
@@ -236,6 +267,10 @@ final class RacingShards {
 
     private long stopNs(int rule, long frontierNs, long stepNs) {
       long cutNs = engine.cutNs(rule);
+      if (stopPeriodNs > 0) {
+        long periods = Math.max(cutNs, RandomCase.START_NS) / stopPeriodNs;
+        return Math.min(frontierNs, (periods + 1) * stopPeriodNs);
+      }
       return cutNs < 0 || frontierNs - cutNs < stepNs ? frontierNs : cutNs + stepNs;
     }
 

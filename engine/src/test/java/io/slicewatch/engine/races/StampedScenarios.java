@@ -87,6 +87,14 @@ abstract class StampedScenarios {
     return whole;
   }
 
+  /** Compares the state of twins every 100 ms. One gets all at once, and the other restarts. */
+  void assertTwinsAgree(String rules) {
+    Program program = Program.of(RuleSet.compile(rules));
+    assertThat(shards(program, 1).digests(100L * MS, _ -> true))
+        .isNotEmpty()
+        .isEqualTo(shards(program, events.size()).digests(100L * MS, _ -> false));
+  }
+
   /** Gives the times of the violations that late events withdraw. */
   List<Long> withdrawnMs(String rules, int entryEvents) {
     return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().withdrawn().stream()
