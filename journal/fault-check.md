@@ -186,4 +186,7 @@ With the old clients but a lane's primary as the victim of the empty disk, that 
 ## A rule's first post
 
 `LocalFaultsTest` failed once with needless doubt. Its first `ship` is posted 3 s in, just as its first fault strikes, and that time the post met the failover. No lane waits for the very first post to a rule, so it was accepted and
-was also late news, as [the manual](../docs/http.md) says. The check did not know that. It now allows doubt for the events of that one post, and only if a fault overlaps it. The timing and the workload are unchanged.
+was also late news, as [the manual](../docs/http.md) says. The check did not know that. The timing and the workload are unchanged.
+
+A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
+`CheckerTest` shows each of those bounds.

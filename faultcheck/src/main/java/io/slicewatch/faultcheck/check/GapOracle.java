@@ -33,7 +33,6 @@ final class GapOracle {
   private final Map<String, Span> arrivals = new HashMap<>();
   private final List<Entry.Vanished> vanished;
   private final List<Span> overflows;
-  private final List<Stretch> lateFirstPosts = new ArrayList<>();
   private final Span revised;
   private final List<Span> cutOffs;
   private final List<Span> suspensions;
@@ -64,12 +63,6 @@ final class GapOracle {
             .map(edit -> Span.at(edit.effectiveNs()))
             .findFirst()
             .orElse(Span.NEVER);
-    List<Span> faults =
-        only(Entry.Fault.class, history).stream()
-            .map(fault -> began.inClusterTime(fault.fromMs(), fault.untilMs()))
-            .toList();
-    allowForFirstPost("quote", "quoted", history, faults);
-    allowForFirstPost("ship", "shipped", history, faults);
     for (Sent event : only(Sent.class, history)) {
       switch (event.type()) {
         case "pass" -> pass(event);
@@ -83,9 +76,6 @@ final class GapOracle {
 
   /** Whether this report of a gap for a whole rule has a cause in the history. */
   boolean explains(Verdict report) {
-    if (isOfLateFirstPost(report)) {
-      return true;
-    }
     return switch (report.rule()) {
       case "badged" -> !revised.equals(Span.NEVER) && report.blames("past");
       // Only the cluster knows when it was in trouble.
@@ -172,27 +162,6 @@ final class GapOracle {
     Span way =
         new Span(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
     return cutOffs.stream().anyMatch(way::overlaps) ? way : own;
-  }
-
-  /** No lane waits for the very first post to a rule, so a fault may make that one late. */
-  private void allowForFirstPost(String type, String rule, List<Entry> history, List<Span> faults) {
-    List<Entry.Arrived> all =
-        only(Entry.Arrived.class, history).stream().filter(a -> a.type().equals(type)).toList();
-    for (Entry.Arrived event : all) {
-      Span time = event.time();
-      if (time.latestNs() == all.getFirst().time().latestNs()
-          && faults.stream().anyMatch(time::overlaps)) {
-        doubt(new Slice(rule, event.key()), Truth.MAYBE);
-        lateFirstPosts.add(new Stretch(rule, time.widened(SECOND)));
-      }
-    }
-  }
-
-  private boolean isOfLateFirstPost(Verdict report) {
-    return report.blames("late")
-        && lateFirstPosts.stream()
-            .anyMatch(
-                post -> post.rule.equals(report.rule()) && post.time.contains(report.timeNs()));
   }
 
   private Span arrival(String type, Sent story) {

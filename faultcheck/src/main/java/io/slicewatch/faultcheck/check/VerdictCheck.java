@@ -29,6 +29,7 @@ final class VerdictCheck {
   private final Findings findings;
   private final Oracle oracle;
   private final GapOracle gapOracle;
+  private final List<FirstPost> firstPosts;
 
   /** Slices that fail, but that a reported mass loss could have saved. */
   private final Set<Slice> inMassLoss = new HashSet<>();
@@ -38,6 +39,9 @@ final class VerdictCheck {
     this.findings = findings;
     this.oracle = new Oracle(history);
     this.gapOracle = new GapOracle(history, oracle);
+    this.firstPosts =
+        List.of(
+            new FirstPost("quote", "quoted", history), new FirstPost("ship", "shipped", history));
   }
 
   void check(Collection<Verdict> all) {
@@ -214,6 +218,7 @@ final class VerdictCheck {
         reportedSlices.add(doubt.slice());
         explained = oracle.doubtful.contains(doubt.slice());
       }
+      explained |= firstPosts.stream().anyMatch(post -> post.explains(doubt));
       findings.require(Promise.NO_NEEDLESS_DOUBT, explained, doubt::toString);
       findings.require(
           Promise.DROPS_ARE_REPORTED, doubt.hasReason(), () -> "no reason in " + doubt);

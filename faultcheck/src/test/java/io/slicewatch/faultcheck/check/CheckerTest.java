@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -90,6 +91,37 @@ class CheckerTest {
     assertThat(Checker.check(story.history()).broken()).contains(Promise.DELAYS_BLAME_NOBODY);
     story.entries.add(new Entry.ClientsCutOff(3000, 7000));
     assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  @Test
+  void aRulesFirstPostMayBeLateOnlyIfItMetAFault() {
+    Story story = withFirstShipment();
+    story.doubt("x", "shipped", "r-first", 600, "late");
+    story.doubt("y", "shipped", "", 0, "late");
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+    story.entries.add(new Entry.Fault("kill", 550, 700, false));
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shipped, r-first, 600, silent",
+    "shipped, r-second, 650, late",
+    "shipped, '', 2000, late",
+    "quoted, r-first, 600, late"
+  })
+  void andThatExcusesNoOtherDoubt(String rule, String key, long timeMs, String cause) {
+    Story story = withFirstShipment();
+    story.entries.add(new Entry.Fault("kill", 550, 700, false));
+    story.doubt("x", rule, key, timeMs, cause);
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  private static Story withFirstShipment() {
+    Story story = new Story();
+    story.entries.add(new Entry.Arrived("ship", "r-second", Story.span(550, 650)));
+    story.entries.add(new Entry.Arrived("ship", "r-first", Story.span(500, 600)));
+    return story;
   }
 
   @Test
