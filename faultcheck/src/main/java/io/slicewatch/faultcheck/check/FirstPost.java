@@ -36,10 +36,9 @@ final class FirstPost {
     return doubt.rule().equals(rule)
         && doubt.blames("late")
         && events.stream()
-            .anyMatch(
-                event ->
-                    doubt.key().isEmpty()
-                        ? event.time().widened(SECOND).contains(doubt.timeNs())
-                        : event.key().equals(doubt.key()));
+            .anyMatch(event ->
+                doubt.key().isEmpty()
+                    ? event.time().widened(SECOND).contains(doubt.timeNs())
+                    : event.key().equals(doubt.key()));
   }
 }
