@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -83,6 +84,26 @@ class ScoutAndClockGapTest extends ClusterScenario {
     Application panel = connect("panel", "arm");
     postEnter("first");
     run(20_000);
+    assertPostAfterTroubleIs(kind, panel, troubleAfterMs);
+  }
+
+  /** A post tells the lane of the types of the rules that there are then. */
+  @ParameterizedTest
+  @CsvSource({"2900, INCONCLUSIVE", "4000, VIOLATION"})
+  void alsoInARuleWhoseOtherTypesAreNotAwaited(int troubleAfterMs, Verdict.Kind kind) {
+    Application panel = connect("panel", "arm");
+    apply(RULES.substring(0, RULES.indexOf("rule armed")));
+    run(1_500);
+    postEnter("first");
+    run(20_000);
+    postEnter("second");
+    run(100);
+    apply(RULES);
+    run(1_500);
+    assertPostAfterTroubleIs(kind, panel, troubleAfterMs);
+  }
+
+  private void assertPostAfterTroubleIs(Verdict.Kind kind, Application panel, int troubleAfterMs) {
     panel.emit("arm", Map.of("id", "a"));
     run(troubleAfterMs);
     Host idle = idleNode();
@@ -101,6 +122,10 @@ class ScoutAndClockGapTest extends ClusterScenario {
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
         .extracting(Verdict::kind)
         .containsExactly(kind);
+  }
+
+  private void apply(String rules) {
+    System.out.println("DBG" + new Operator(cluster).await(new Request.ApplyRules(Map.of("all", rules), true, false)));
   }
 
   private Host idleNode() {

@@ -168,6 +168,12 @@ final class Case {
 
   /** Lets the instances that an event with some parameters can reach be anything at all. */
   void blur(int mask, @Nullable Cause cause) {
+    leeway = leeway.tangled();
+    blurHiddenOrders(mask, cause);
+  }
+
+  /** Does the same for a race whose order matters only to instances that gaps have changed. */
+  void blurHiddenOrders(int mask, @Nullable Cause cause) {
     if (cause != null && cause.fromNs() > nextNs) {
       leeway = leeway.racingUntil(cause.untilNs());
     }
@@ -300,6 +306,7 @@ final class Case {
 
   void blame(Stretch drop) {
     drops = Drops.with(drops, drop);
+    leeway = leeway.tangled();
   }
 
   /** Once no dropped event is left to blame, what is still uncertain gives way to the rows. */

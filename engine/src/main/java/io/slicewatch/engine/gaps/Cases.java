@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Case.TimerListener;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
@@ -326,14 +327,26 @@ final class Cases {
 
   /** Whether no event of a gap that starts after a binding's row opened can change that. */
   boolean isDeafTo(Binding binding, Gap gap, long timeNs) {
-    Instance row = shape.isFlat() && !concern(binding) ? rowOf(binding) : null;
-    if (row == null || RuleShape.unsettlesOrder(gap)) {
-      return false;
-    }
-    long fromNs = gap.fromNs() - row.story().worstErrorNs();
-    int state = Standing.stateKnownBefore(row, fromNs);
-    return row.story().openedNs() < fromNs
-        && presumption.under(shape.hiddenBy(gap), state, 0, timeNs).isNone();
+    Instance row = concern(binding) ? null : rowOf(binding);
+    return row != null
+        && !RuleShape.unsettlesOrder(gap)
+        && isDeafTo(row, shape.hiddenBy(gap), gap.fromNs(), timeNs);
+  }
+
+  /** Whether a row had opened by a time, and events of some types cannot have changed it since. */
+  boolean isDeafTo(Instance row, long types, long fromNs, long timeNs) {
+    long knownNs = Times.plus(fromNs, -row.story().worstErrorNs());
+    return shape.isFlat()
+        && row.story().openedNs() < knownNs
+        && presumption.under(types, Standing.stateKnownBefore(row, knownNs), 0, timeNs).isNone();
+  }
+
+  /** Whether a binding's doubt may rest on an instance that only another order or a drop gave it. */
+  boolean isTangled(Binding binding) {
+    Case stored = find(binding);
+    return stored == null
+        ? isUnderCase(binding)
+        : stored.leeway.isTangled() || !stored.drops.isEmpty() || stored.isAstray();
   }
 
   /** Stores a case after an event at a time, until its next review. */

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.races.RaceFacts;
+import io.slicewatch.engine.races.RaceFacts.Racers;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,18 +150,37 @@ final class Edges {
 
   /** Whether a step may have met another instance than the trace's order gives it. */
   boolean hasRaced(Binding binding, Occasion step) {
-    return (step instanceof Occasion.Event event && hasRacer(binding, event))
+    return hasRaced(binding, step, Racers.ALL);
+  }
+
+  /** The same, where an event that can change nothing in the row's life counts as no racer. */
+  boolean hasRacedToEffect(Binding binding, Occasion step) {
+    return hasRaced(binding, step, cases.shape().readsTime ? Racers.ALL : effective(binding));
+  }
+
+  private Racers effective(Binding binding) {
+    Instance row = cases.rowOf(binding);
+    return (trigger, timeNs, earliestNs) ->
+        row == null || !cases.isDeafTo(row, cases.shape().typeBit(trigger), earliestNs, timeNs);
+  }
+
+  private boolean hasRaced(Binding binding, Occasion step, Racers racers) {
+    return (step instanceof Occasion.Event event && hasRacer(binding, event, racers))
         || races().meetsOthers(step.id(VIOLATION, binding));
   }
 
-  private boolean hasRacer(Binding binding, Occasion.Event event) {
-    return races().hasRacer(binding, event.id(VIOLATION, binding), event.timeNs());
+  private boolean hasRacer(Binding binding, Occasion.Event event, Racers racers) {
+    return races().hasRacer(binding, event.id(VIOLATION, binding), event.timeNs(), racers);
   }
 
   /** Whether two events race that can both change an instance, of which this is one. */
   boolean hasRival(Binding own, Occasion.Event event) {
+    return hasRival(own, event, Racers.ALL);
+  }
+
+  private boolean hasRival(Binding own, Occasion.Event event, Racers racers) {
     return cases.shape().isWriter(event.route().trigger())
-        && races().hasRival(own, event.id(VIOLATION, own), event.timeNs());
+        && races().hasRival(own, event.id(VIOLATION, own), event.timeNs(), racers);
   }
 
   /**
@@ -181,7 +201,8 @@ final class Edges {
       step.run();
       return;
     }
-    Cause cause = join(doubt.hiddenCause(), bearingOn(doubt.binding, event.timeNs()));
+    Cause bearing = bearingOn(doubt.binding, event.timeNs());
+    Cause cause = join(doubt.hiddenCause(), bearing);
     boolean followsDrop =
         !doubt.drops.isEmpty()
             && (doubt.isAstray() || event.earliestNs() < doubt.straying.latestNs());
@@ -189,12 +210,31 @@ final class Edges {
     if (followsDrop) {
       doubt.reported &= !doubt.hasOnePlainWorld();
       doubt.blur(shape.mask(trigger), null);
+    } else if (bearing != null && leavesRowAlone(doubt.binding, event, bearing.fromNs())) {
+      doubt.blurHiddenOrders(shape.mask(trigger), cause);
     } else if (cause != null) {
       doubt.blur(shape.mask(trigger), cause);
     }
     if (hasRival && (followsDrop || cause != null)) {
       doubt.leeway = doubt.leeway.racingUntil(event.latestNs());
     }
+  }
+
+  /**
+   * Whether, in each race of an event, one of the two can change nothing in the row's life. A rival
+   * from before the doubt began has not been asked about its other races, and so must be that one.
+   */
+  private boolean leavesRowAlone(Binding binding, Occasion.Event event, long doubtFromNs) {
+    Racers effective = effective(binding);
+    boolean matters =
+        effective.include(event.route().trigger(), event.timeNs(), event.earliestNs());
+    return (!matters || cases.shape().isFull(event.route().trigger()))
+        && !hasRival(
+            event.binding(),
+            event,
+            (trigger, timeNs, earliestNs) ->
+                (matters || timeNs < doubtFromNs)
+                    && effective.include(trigger, timeNs, earliestNs));
   }
 
   /**
@@ -264,7 +304,7 @@ final class Edges {
       cause = bearingOnOtherOrders(binding, timeNs);
     } else if (cases.marker.isNeeded()
         && step instanceof Occasion.Event event
-        && hasRacer(binding, event)) {
+        && hasRacer(binding, event, Racers.ALL)) {
       cause = bearingOn(binding, timeNs);
     }
     List<Stretch> coming =

@@ -326,13 +326,13 @@ final class Judge implements Case.TimerListener {
     Cause cause = decision.cause();
     if (decision.kind() != Ruling.Kind.HELD_BACK
         || !decision.drops().isEmpty()
-        || cause == null
-        || edges.hasRaced(binding, step)) {
+        || cause == null) {
       return false;
     }
-    List<Stretch> gaps = new ArrayList<>(cases.timeline.blamedFor(cause, Integer.MAX_VALUE));
+    Cause since = cause.join(new Cause(Cause.ALL_TYPES, step.timeNs(), step.timeNs()));
+    List<Stretch> gaps = new ArrayList<>(cases.timeline.blamedFor(since, Integer.MAX_VALUE));
     gaps.addAll(sparing == null ? List.of() : sparing.coming());
-    return Unmoved.failsAnyway(cases, binding, step, gaps);
+    return Unmoved.failsAnyway(cases, edges, binding, step, gaps);
   }
 
   /** Shows that dropped events had made the true instance other than the one in the evidence. */

@@ -12,31 +12,37 @@ import io.slicewatch.engine.ByteWriter;
  *     had begun
  * @param lateNs its late events had truly happened by then
  * @param startNs the last gap that starts within the bound of one of its events
+ * @param isTangled whether a gap may have met an instance that only another order or a drop gave it
  */
-record Leeway(long errorNs, long firedNs, long racingNs, long lateNs, long startNs) {
+record Leeway(
+    long errorNs, long firedNs, long racingNs, long lateNs, long startNs, boolean isTangled) {
   static final Leeway NONE =
-      new Leeway(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+      new Leeway(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
 
   Leeway withError(long stepErrorNs) {
     return stepErrorNs > errorNs
-        ? new Leeway(stepErrorNs, firedNs, racingNs, lateNs, startNs)
+        ? new Leeway(stepErrorNs, firedNs, racingNs, lateNs, startNs, isTangled)
         : this;
   }
 
   Leeway firedAt(long deadlineNs) {
-    return new Leeway(errorNs, deadlineNs, racingNs, lateNs, startNs);
+    return new Leeway(errorNs, deadlineNs, racingNs, lateNs, startNs, isTangled);
   }
 
   Leeway racingUntil(long latestNs) {
-    return new Leeway(errorNs, firedNs, Math.max(racingNs, latestNs), lateNs, startNs);
+    return new Leeway(errorNs, firedNs, Math.max(racingNs, latestNs), lateNs, startNs, isTangled);
   }
 
   Leeway lateUntil(long latestNs) {
-    return new Leeway(errorNs, firedNs, racingNs, Math.max(lateNs, latestNs), startNs);
+    return new Leeway(errorNs, firedNs, racingNs, Math.max(lateNs, latestNs), startNs, isTangled);
   }
 
   Leeway startingAt(long gapNs) {
-    return new Leeway(errorNs, firedNs, racingNs, lateNs, Math.max(startNs, gapNs));
+    return new Leeway(errorNs, firedNs, racingNs, lateNs, Math.max(startNs, gapNs), isTangled);
+  }
+
+  Leeway tangled() {
+    return new Leeway(errorNs, firedNs, racingNs, lateNs, startNs, true);
   }
 
   void write(ByteWriter out, long nowNs) {
@@ -44,6 +50,7 @@ record Leeway(long errorNs, long firedNs, long racingNs, long lateNs, long start
     for (long timeNs : new long[] {firedNs, racingNs, lateNs, startNs}) {
       writeTime(out, timeNs, nowNs);
     }
+    out.writeByte(isTangled ? 1 : 0);
   }
 
   static Leeway read(ByteReader in, long nowNs) {
@@ -52,7 +59,8 @@ record Leeway(long errorNs, long firedNs, long racingNs, long lateNs, long start
         readTime(in, nowNs),
         readTime(in, nowNs),
         readTime(in, nowNs),
-        readTime(in, nowNs));
+        readTime(in, nowNs),
+        in.readByte() != 0);
   }
 
   /** Most such times are not set, and the others are near the case's own. */

@@ -18,7 +18,7 @@ final class Unmoved {
   /**
    * Asks about a row's failure and all gaps that bear on it, while the row is as the step met it.
    */
-  static boolean failsAnyway(Cases cases, Binding binding, Occasion step, List<Stretch> gaps) {
+  static boolean failsAnyway(Cases cases, Edges edges, Binding binding, Occasion step, List<Stretch> gaps) {
     RuleShape shape = cases.shape();
     boolean isDelayed = gaps.stream().anyMatch(gap -> mayHaveMoved(gap, step, Gap.Reason.DELAYED));
     if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))
@@ -37,19 +37,14 @@ final class Unmoved {
     if (types == 0 && !isDelayed) {
       return true;
     }
-    // A stored case may rest on what the gaps did to an instance that only another order had.
-    Instance row = shape.isFlat() && !cases.concern(binding) ? cases.rowOf(binding) : null;
-    if (row == null) {
+    Instance row = cases.rowOf(binding);
+    if (row == null || cases.isTangled(binding) || edges.hasRacedToEffect(binding, step)) {
       return false;
     }
     Instance.Story story = row.story();
     long knownNs = Times.plus(fromNs, -story.worstErrorNs());
-    return story.openedNs() < knownNs
-        && !(isDelayed && Math.max(story.enteredNs(), story.changedNs()) >= knownNs)
-        && cases
-            .presumption
-            .under(types, Standing.stateKnownBefore(row, knownNs), 0, step.timeNs())
-            .isNone();
+    return !(isDelayed && Math.max(story.enteredNs(), story.changedNs()) >= knownNs)
+        && cases.isDeafTo(row, types, fromNs, step.timeNs());
   }
 
   private static boolean mayMoveAll(Gap gap) {

@@ -120,13 +120,13 @@ final class FailureJudge {
 
   /** See {@link Margins#hasRival}. */
   boolean hasRacer(
-      RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums) {
+      RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums, RaceFacts.Racers racers) {
     Slice slice = slice(races, binding);
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(timeNs);
     for (; index < events.size() && events.get(index).timeNs() == timeNs; index++) {
       if (violationId(binding, slice.matches.get(index)).equals(step)) {
-        return slice.margins.hasRival(index, countsSums);
+        return slice.margins.hasRival(index, countsSums, racers);
       }
     }
     return false;

@@ -224,7 +224,7 @@ final class Margins {
    *
    * @param countsSums whether one will do that only decides which of the two fails
    */
-  boolean hasRival(int index, boolean countsSums) {
+  boolean hasRival(int index, boolean countsSums, RaceFacts.Racers racers) {
     Commutation commutation = steps.commutation;
     int trigger = slice.get(index).trigger();
     BitSet rivals = (BitSet) triggers.clone();
@@ -234,9 +234,13 @@ final class Margins {
                 || commutation.alwaysCommute(trigger, other)
                 || (!countsSums && commutation.commuteInEachState(trigger, other)))
         .forEach(rivals::clear);
-    return !rivals.isEmpty()
-        && !isOfOneSource
-        && !unordered(index, i -> rivals.get(slice.get(i).trigger()), 1).isEmpty();
+    IntPredicate isRival =
+        i -> {
+          SliceEvent other = slice.get(i);
+          return rivals.get(other.trigger())
+              && racers.include(other.trigger(), other.timeNs(), other.span().firstNs());
+        };
+    return !rivals.isEmpty() && !isOfOneSource && !unordered(index, isRival, 1).isEmpty();
   }
 
   /**

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class RaceFacts {
   static final RaceFacts NONE = new RaceFacts(null, null);
 
+  /** Picks some of the events that race with one. */
+  public interface Racers {
+    Racers ALL = (_, _, _) -> true;
+
+    boolean include(int trigger, long timeNs, long earliestNs);
+  }
+
   private final @Nullable RuleRaces races;
   private final @Nullable FailureJudge judge;
 
@@ -41,16 +48,16 @@ public final class RaceFacts {
   }
 
   /** Whether an event that can change a binding may have come on the other side of this one. */
-  public boolean hasRacer(Binding binding, VerdictId event, long timeNs) {
-    return races != null && judge != null && judge.hasRacer(races, binding, event, timeNs, true);
+  public boolean hasRacer(Binding binding, VerdictId event, long timeNs, Racers racers) {
+    return races != null && judge != null && judge.hasRacer(races, binding, event, timeNs, true, racers);
   }
 
   /** The same for an event that can change it too, where the two are not sums that commute. */
-  public boolean hasRival(Binding binding, VerdictId event, long timeNs) {
+  public boolean hasRival(Binding binding, VerdictId event, long timeNs, Racers racers) {
     return races != null
         && judge != null
         && (binding.mask() != races.rule().fullMask() || races.picked.has(binding))
-        && judge.hasRacer(races, binding, event, timeNs, false);
+        && judge.hasRacer(races, binding, event, timeNs, false, racers);
   }
 
   /** Whether a later event that can change a binding may have come before an exact deadline. */

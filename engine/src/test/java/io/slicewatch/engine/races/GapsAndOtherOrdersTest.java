@@ -219,6 +219,70 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
         .containsExactly(kind + " 9000");
   }
 
+  private void wrongClock(String type, long fromMs, long untilMs) {
+    Gap gap = new Gap(99, "wrong", List.of(type), at(fromMs), Gap.Reason.CLOCK);
+    notice(new GapNotice.Stretch(at(fromMs), gap, at(untilMs)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000", "8500"})
+  void aMovedEventThatCanChangeNothingSavesNothingThoughItRaces(int ms) {
+    emit(0, 1, "one", "a");
+    wrongClock("h", 2000, 10_000);
+    emit(4100, 1, "one", "c");
+    emit(ms, 1000, "wrong", "h");
+    emit(9000, 1, "one", "use");
+
+    assertThat(failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on a -> shut  on h -> open }
+                      state shut  { on use fail "shut"  on c -> shut }
+                      state open  { }
+                    }
+                    """)).containsExactly("violation 9000");
+  }
+
+  /** If b came first the instance had ended, and the h may have come before the c. */
+  @ParameterizedTest
+  @CsvSource({"1, suspect", "10, violation"})
+  void butItMayHaveMetWhatOtherEventsLeftInAnotherOrder(int apartMs, String kind) {
+    emit(0, 1, "one", "a");
+    wrongClock("h", 2000, 6000);
+    emit(4000, 2, "one", "c");
+    emit(4000 + apartMs, 2, "two", "b");
+    emit(9000, 1, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on a -> shut  on c -> held  on h -> open }
+                      state shut  { on use fail "shut"  on b -> done  on c -> held }
+                      state held  { on use fail "shut" }
+                      state open  { }
+                    }
+                    """))
+        .containsExactly(kind + " 9000");
+  }
+
+  @Test
+  void norDoesARaceCountWhereOnlyEventsThatReadWereMoved() {
+    wrongClock("use", 2000, 6000);
+    emit(4000, 2, "one", "a");
+    emit(4001, 2, "two", "a");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k { state start { on a fail "a" -> start  on use fail "use" } }
+                    """))
+        .containsExactly("violation 4000", "violation 4001");
+  }
+
   /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */
   @ParameterizedTest
   @CsvSource({"1, suspect", "10, violation"})

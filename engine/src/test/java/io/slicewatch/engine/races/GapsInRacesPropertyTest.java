@@ -11,6 +11,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -83,6 +86,44 @@ final class GapsInRacesPropertyTest {
       }
     }
 
+    /**
+     * Adds events that truly happened anywhere in a gap, or for a delay at any earlier moment of it.
+     * They are copies of others, so that they have the same keys.
+     */
+    Damaged withMovedEvents(int seed) {
+      SplittableRandom random = new SplittableRandom(~seed);
+      Supplier<Stamped> any = () -> trace.stamped.get(random.nextInt(trace.stamped.size()));
+      long fromNs = any.get().timeNs() + random.nextLong(trace.given.tickNs);
+      long spanNs = trace.given.tickNs * random.nextInt(1, 20);
+      List<String> types =
+          Stream.generate(any).limit(random.nextInt(1, 3)).map(e -> e.event().type()).toList();
+      boolean isDelay = random.nextInt(3) == 0;
+      Gap.Reason reason = isDelay ? Gap.Reason.DELAYED : Gap.Reason.CLOCK;
+      Gap gap = new Gap(truth.size() + 1, "moved", types, fromNs, reason);
+      gaps.add(new GapNotice.Stretch(fromNs, gap, fromNs + spanNs));
+      int count = random.nextInt(8);
+      long[] stampsNs = random.longs(count, fromNs, fromNs + spanNs).sorted().toArray();
+      long[] truthsNs = random.longs(count, fromNs, fromNs + spanNs).sorted().toArray();
+      for (int i = 0; i < count; i++) {
+        TraceEvent like =
+            Stream.generate(any)
+                .map(Stamped::event)
+                .filter(each -> types.contains(each.type()))
+                .findFirst()
+                .orElseThrow();
+        long trueNs = isDelay ? Math.min(truthsNs[i], stampsNs[i]) : truthsNs[i];
+        long mostNs = Math.min(Protocol.MAX_ERROR_NS, spanNs >> random.nextInt(8));
+        truth.add(TraceEvent.of(like.type(), "moved", trueNs, like.fields()));
+        logged.add(
+            new Stamped(
+                TraceEvent.of(like.type(), "moved", stampsNs[i], like.fields()),
+                (int) Math.min(mostNs, stampsNs[i] - fromNs),
+                (int) Math.min(mostNs, fromNs + spanNs - stampsNs[i]),
+                Tags.NONE));
+      }
+      return this;
+    }
+
     RacingShards shards(int entryEvents) {
       return new RacingShards(
               trace.given.program, logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
@@ -111,6 +152,12 @@ final class GapsInRacesPropertyTest {
     assertNoViolationIsFalse(new Damaged(seed, true));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norAfterAWrongClockOrADelay(int seed) {
+    assertNoViolationIsFalse(new Damaged(seed).withMovedEvents(seed));
+  }
+
   private static void assertNoViolationIsFalse(Damaged damaged) {
     RacedTrace trace = damaged.trace;
     List<Finding> truly =
@@ -137,7 +184,16 @@ final class GapsInRacesPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void verdictsDoNotDependOnBatchesRestartsOrSplits(int seed) {
-    Damaged damaged = new Damaged(seed);
+    assertVerdictsAreTheSame(new Damaged(seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoTheyAfterAWrongClockOrADelay(int seed) {
+    assertVerdictsAreTheSame(new Damaged(seed).withMovedEvents(seed));
+  }
+
+  private static void assertVerdictsAreTheSame(Damaged damaged) {
     RandomCase given = damaged.trace.given;
 
     RacingShards shaken =
