@@ -125,7 +125,7 @@ class ScoutAndClockGapTest extends ClusterScenario {
   }
 
   private void apply(String rules) {
-    System.out.println("DBG" + new Operator(cluster).await(new Request.ApplyRules(Map.of("all", rules), true, false)));
+    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("all", rules), false, true));
   }
 
   private Host idleNode() {

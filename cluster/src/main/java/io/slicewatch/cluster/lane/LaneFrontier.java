@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.Rehearsal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,8 @@ import java.util.TreeMap;
  * of sources that the lane was waiting for are later even at the early end of their error bounds.
  *
  * @param commonNs the frontier of most types; all but the overdue sources have promised this much
- * @param lagging the types that an overdue source holds back, with their earlier frontiers
+ * @param lagging the types that an overdue source holds back, with their earlier frontiers, and
+ *     {@link Rehearsal#POSTED_TYPES} if any of them is posted without times
  * @param change the number of the newest change whose marker is in the log
  * @param markNs that marker's time. Until a shard knows that change to be in force, it goes no
  *     further than this; and if it does not know the change before, it ignores this frontier
@@ -34,6 +36,17 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
       }
     });
     return new LaneFrontier(commonNs, held, change, markNs);
+  }
+
+  /** Tells scouts how far back a post of these types may yet prove to have happened. */
+  LaneFrontier withPosted(Collection<String> postedTypes) {
+    long postedNs = ofAll(postedTypes);
+    if (postedNs >= commonNs) {
+      return this;
+    }
+    Map<String, Long> told = new TreeMap<>(lagging);
+    told.put(Rehearsal.POSTED_TYPES, postedNs);
+    return new LaneFrontier(commonNs, told, change, markNs);
   }
 
   /** How far both this lane's log and another's are complete. */

@@ -260,6 +260,11 @@ final class PostWatch {
     return next.holding(limits, draft.state().frontier());
   }
 
+  /** Call this once nothing else will hold the next frontier back. */
+  LaneFrontier tellScouts(LaneFrontier next) {
+    return next.withPosted(postedTypes());
+  }
+
   /** The types that rules are waiting for, because clients may still be retrying. */
   List<String> awaited() {
     long nowNs = clock.nowNs();

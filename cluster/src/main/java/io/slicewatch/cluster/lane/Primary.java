@@ -388,7 +388,7 @@ final class Primary implements ClientListener {
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
+      draft.frontier(marks.mark(map, postWatch.tellScouts(next), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }

@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * certain if no event that is overdue, or that a gap may hold, can have any effect on its instance.
  */
 public final class Rehearsal {
+  /**
+   * Stands among the overdue types for those that are posted without times, with the earliest of
+   * their frontiers. No event has this name. Logs hold it, so it must never change.
+   */
+  public static final String POSTED_TYPES = "@posted";
+
   /** How far into a stall an instance that started in it can be certain. */
   static final long MAX_STALL_NS = 300_000_000_000L;
 
@@ -69,9 +75,10 @@ public final class Rehearsal {
     Case known = rowsAlone.fromRows(binding, row, engine.cutNs(shape.version.index()) + 1);
     Recollections recollections = new Recollections(rowsAlone, binding);
     Outcome outcome = play(known, question, path, recollections);
+    long marginNs = marginNs(row, question.history);
     if (!outcome.inRow().fails()
-        || mayHaveMetAnotherState(question, path, overdue)
-        || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
+        || mayHaveMetAnotherState(question, path, overdue, marginNs)
+        || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs)) {
       return null;
     }
     List<Evidence> evidence = recollections.evidence();
@@ -91,19 +98,30 @@ public final class Rehearsal {
   }
 
   /**
-   * While posts without times may be on their way, all of a rule's types are overdue. One that has
-   * come may yet prove to be a retry, whose event happened at any time since then.
+   * A post without times may yet prove to be a retry, whose event happened at any time since its
+   * type's frontier. It must have met one instance all that while, as {@link Unmoved} demands.
    */
-  private boolean mayHaveMetAnotherState(Question question, Path path, Map<String, Long> overdue) {
+  private boolean mayHaveMetAnotherState(
+      Question question, Path path, Map<String, Long> overdue, long marginNs) {
     long timeNs = question.timeNs;
     Route route = question.route;
-    if (route == null
-        || shape.version.eventNames().stream()
-            .anyMatch(type -> overdue.getOrDefault(type, timeNs) >= timeNs)) {
+    if (route == null) {
       return false;
     }
-    long sinceNs = overdue.getOrDefault(route.type().name(), timeNs);
-    return shape.readsTime || (path.state != World.ABSENT && path.enteredNs > sinceNs);
+    // A lane of an earlier release does not say what is posted, and mostly holds all of these.
+    boolean areAllOverdue =
+        shape.version.eventNames().stream()
+            .allMatch(type -> overdue.getOrDefault(type, timeNs) < timeNs);
+    long sinceNs =
+        Math.max(
+            overdue.getOrDefault(route.type().name(), timeNs),
+            areAllOverdue ? Long.MIN_VALUE : overdue.getOrDefault(POSTED_TYPES, timeNs));
+    boolean hasStood =
+        shape.writers.length == 0
+            || (shape.isFlat()
+                && path.state != World.ABSENT
+                && path.changedNs + marginNs <= sinceNs);
+    return sinceNs < timeNs && (shape.readsTime || !hasStood);
   }
 
   /**
@@ -241,6 +259,7 @@ public final class Rehearsal {
     int openedState = World.ABSENT;
     long openedNs = Long.MAX_VALUE;
     long enteredNs = Long.MAX_VALUE;
+    long changedNs = Long.MAX_VALUE;
 
     Path(@Nullable Instance row) {
       if (row != null) {
@@ -248,6 +267,7 @@ public final class Rehearsal {
         openedState = row.story().openedState();
         openedNs = row.story().openedNs();
         enteredNs = row.story().enteredNs();
+        changedNs = Math.max(enteredNs, row.story().changedNs());
       }
     }
 
@@ -260,6 +280,7 @@ public final class Rehearsal {
                   .allMatch(line -> line.source().guard() == null);
       if (move.to().state() != World.ABSENT && move.line() != null && move.line().keepsCopy()) {
         enteredNs = occasion.timeNs();
+        changedNs = enteredNs;
         openedNs = move.isCopy() ? enteredNs : openedNs;
         openedState = move.isCopy() ? move.to().state() : openedState;
       }
