@@ -272,15 +272,19 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
   void norDoesARaceCountWhereOnlyEventsThatReadWereMoved() {
     wrongClock("use", 2000, 6000);
     emit(4000, 2, "one", "a");
-    emit(4001, 2, "two", "a");
+    emit(4001, 2, "two", "b");
 
     assertThat(
             failures(
                 EVENTS
                     + """
-                    rule r per k { state start { on a fail "a" -> start  on use fail "use" } }
+                    rule r per k {
+                      state start { on a fail "a" -> left  on b -> right  on use fail "use" }
+                      state left  { }
+                      state right { on a fail "a" }
+                    }
                     """))
-        .containsExactly("violation 4000", "violation 4001");
+        .containsExactly("violation 4000");
   }
 
   /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */
