@@ -341,7 +341,9 @@ final class Cases {
         && presumption.under(types, Standing.stateKnownBefore(row, knownNs), 0, timeNs).isNone();
   }
 
-  /** Whether a binding's doubt may rest on an instance that only another order or a drop gave it. */
+  /**
+   * Whether a binding's doubt may rest on an instance that only another order or a drop gave it.
+   */
   boolean isTangled(Binding binding) {
     Case stored = find(binding);
     return stored == null

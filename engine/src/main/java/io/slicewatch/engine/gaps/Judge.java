@@ -324,9 +324,7 @@ final class Judge implements Case.TimerListener {
       Decision decided, Edges.@Nullable Sparing sparing, Binding binding, Occasion step) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     Cause cause = decision.cause();
-    if (decision.kind() != Ruling.Kind.HELD_BACK
-        || !decision.drops().isEmpty()
-        || cause == null) {
+    if (decision.kind() != Ruling.Kind.HELD_BACK || !decision.drops().isEmpty() || cause == null) {
       return false;
     }
     Cause since = cause.join(new Cause(Cause.ALL_TYPES, step.timeNs(), step.timeNs()));

@@ -18,7 +18,8 @@ final class Unmoved {
   /**
    * Asks about a row's failure and all gaps that bear on it, while the row is as the step met it.
    */
-  static boolean failsAnyway(Cases cases, Edges edges, Binding binding, Occasion step, List<Stretch> gaps) {
+  static boolean failsAnyway(
+      Cases cases, Edges edges, Binding binding, Occasion step, List<Stretch> gaps) {
     RuleShape shape = cases.shape();
     boolean isDelayed = gaps.stream().anyMatch(gap -> mayHaveMoved(gap, step, Gap.Reason.DELAYED));
     if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))

@@ -120,7 +120,12 @@ final class FailureJudge {
 
   /** See {@link Margins#hasRival}. */
   boolean hasRacer(
-      RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums, RaceFacts.Racers racers) {
+      RuleRaces races,
+      Binding binding,
+      VerdictId step,
+      long timeNs,
+      boolean countsSums,
+      RaceFacts.Racers racers) {
     Slice slice = slice(races, binding);
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(timeNs);

@@ -49,7 +49,9 @@ public final class RaceFacts {
 
   /** Whether an event that can change a binding may have come on the other side of this one. */
   public boolean hasRacer(Binding binding, VerdictId event, long timeNs, Racers racers) {
-    return races != null && judge != null && judge.hasRacer(races, binding, event, timeNs, true, racers);
+    return races != null
+        && judge != null
+        && judge.hasRacer(races, binding, event, timeNs, true, racers);
   }
 
   /** The same for an event that can change it too, where the two are not sums that commute. */

@@ -233,7 +233,8 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
     emit(ms, 1000, "wrong", "h");
     emit(9000, 1, "one", "use");
 
-    assertThat(failures(
+    assertThat(
+            failures(
                 EVENTS
                     + """
                     rule r per k {
@@ -241,7 +242,8 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
                       state shut  { on use fail "shut"  on c -> shut }
                       state open  { }
                     }
-                    """)).containsExactly("violation 9000");
+                    """))
+        .containsExactly("violation 9000");
   }
 
   /** If b came first the instance had ended, and the h may have come before the c. */

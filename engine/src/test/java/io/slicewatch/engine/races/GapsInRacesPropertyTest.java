@@ -87,8 +87,8 @@ final class GapsInRacesPropertyTest {
     }
 
     /**
-     * Adds events that truly happened anywhere in a gap, or for a delay at any earlier moment of it.
-     * They are copies of others, so that they have the same keys.
+     * Adds events that truly happened anywhere in a gap, or for a delay at any earlier moment of
+     * it. They are copies of others, so that they have the same keys.
      */
     Damaged withMovedEvents(int seed) {
       SplittableRandom random = new SplittableRandom(~seed);
