@@ -234,6 +234,10 @@ final class ClientRelay {
   /** Returns whether the cluster is at the batch's end. */
   private boolean send(RelayBatch batch) throws IOException {
     position = relay.send(batch, index -> "number " + (index + 1));
+    if (position < batch.header().from()) {
+      // A restored lane asks for lines again. Only their own times show it which were judged.
+      settled = BatchDraft.Settled.atStart(settled.droppedUntilNs());
+    }
     newcomers.served(System.nanoTime());
     folder.trim(position);
     return position == batch.header().next();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +75,44 @@ class ClientRelayTest implements Nodes {
     run();
 
     assertThat(losses()).hasSize(1);
+  }
+
+  @Test
+  void linesThatARestoredLaneHasLostGoAgainWithTheirOwnTimes() throws Exception {
+    emit();
+    Thread.sleep(50);
+    emit();
+    killsAgent =
+        _ -> {
+          position = taken.size() == 1 && position > 0 ? 0 : position;
+          return false;
+        };
+
+    run();
+
+    List<Long> timesNs = timesNs().toList();
+    assertThat(timesNs).hasSize(4);
+    assertThat(timesNs.subList(2, 4)).isEqualTo(timesNs.subList(0, 2));
+  }
+
+  /** The line was stamped before the first agent's promise, and written after it. */
+  @Test
+  @KnownBug("N345")
+  void theNextAgentKeepsThePromiseOfTheLast() throws Exception {
+    long stampedNs = System.nanoTime() - SECOND / 2;
+    killsAgent = _ -> taken.size() == 1;
+    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+    long promiseNs = taken.getFirst().header().promiseNs();
+    killsAgent = _ -> false;
+    emit(stampedNs, "");
+
+    run();
+
+    assertThat(timesNs()).singleElement().matches(timeNs -> timeNs > promiseNs);
+  }
+
+  private Stream<Long> timesNs() {
+    return taken.stream().flatMap(batch -> batch.records().stream()).map(RelayBatch.Entry::timeNs);
   }
 
   @Test
@@ -222,7 +262,10 @@ class ClientRelayTest implements Nodes {
   }
 
   private void emit(String note) throws IOException {
-    long momentNs = System.nanoTime();
+    emit(System.nanoTime(), note);
+  }
+
+  private void emit(long momentNs, String note) throws IOException {
     String line =
         momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\",\"n\":\"" + note + "\"}\n";
     Files.writeString(folder.resolve("0.log"), line, APPEND);
