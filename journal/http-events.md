@@ -26,7 +26,7 @@ What that needed, and I had missed at first:
 - **Forgetting.** The lane kept the 10,000 retired sources that it had opened last, and took any other for new. After 44,000 other
   sources, a retry was counted twice. Sources now leave by last use, and leave a 16-byte receipt, and later an 8-byte hash that
   is enough to refuse the retry. An `Idempotency-Key` is an incarnation whose first sequence number is the body's hash, so it
-  needed no table of its own.
+  needed no table of its own. Only a key that is used under two sources [does](bugs/L6-keys-and-names-fill-lanes.md).
 
 ## When a post happened
 

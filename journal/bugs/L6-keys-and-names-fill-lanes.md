@@ -29,10 +29,22 @@ Forgetting idle sources must be the same in every replay, because later notes na
 **Cost.** Entries and heads are version 4, and batches version 5. Each post logs its used types again, about 25 bytes a field. A lane takes at most about 1,700 new keys a second for long. Receipts take up to 11 MiB,
 twice on a primary. Emitters past a lane's first million are named in every batch. Speed was not measured.
 
-**Left.** A key that is used again with another first `source` gets 200, not 422. Both bodies are applied once, and retries of each are repeats, so nothing is lost or doubled. `RetriesTest` has the case, marked as open.
-The first source chooses the lane, and two ways round that were thought through and not built:
+## A key under another first source
+
+It got 200, not 422, since the first source chooses the lane and is part of the receipt.
+
+**Fix.** The node first claims the key in a lane that the key chooses (`KeyClaims`). If another source has it, the post is marked, and its own lane takes it only as a repeat.
+Receipts are as they were, so no retry can count twice or be refused for this. The claim is answered before it is committed. A node waits 0.3 s for the answer, and then stops waiting for that lane until it answers in time, or for 5 s after its last miss.
 
 | Way | Why not |
 |---|---|
-| Choose the lane by the key | A refused post that is mended under a new key would reach another lane, and stay a gap. Receipts from before an upgrade would be out of reach, so a retry would count twice |
-| First claim the key in a lane of its own | Each keyed post would need two lanes, two commits and two receipts, which halves the rate of keys that a cluster takes |
+| Choose the post's lane by the key | A refused post that is mended under a new key would reach another lane, and stay a gap. Receipts from before an upgrade would be out of reach, so a retry would count twice |
+| Keep the claim as a second receipt | It would halve the keys that a lane remembers |
+| Ask all other lanes for their receipts | A cluster may begin with 128, and two posts at once would both pass |
+
+**Tests.** `KeyClaimsTest` and `RefusedPostsTest.anIdempotencyKeyIsNotGoodForAnotherSource`. The first replaces a case of `RetriesTest`, which had one lane and no node.
+
+**Cost.** One more round trip for each keyed post, and a scan of up to 1 MiB in the key's lane. Up to 1.5 MiB in each lane's head and state. Two sources that chose the same keys now get 422.
+
+**Left.** The answer is still 200 if the key's lane was silent or applied backpressure at either use, or failed over within about 0.1 s of the first. Both bodies are then applied once, so nothing is lost or doubled.
+A node that cannot reach that lane cannot know, and refusing instead would let one lane's fault refuse every source's posts. `KeyClaimsTest.aKeyIsGoodForOneBodyEvenWhileItsLaneIsSilent` is expected to fail.

@@ -42,6 +42,7 @@ class RefusedPostsTest {
           "order",
           "huge",
           "key",
+          "shared",
           "dropped",
           "escaped",
           "percent",
@@ -180,6 +181,20 @@ class RefusedPostsTest {
     assertThat(again.json().path("repeated").asInt()).isOne();
     assertThat(other.status()).isEqualTo(422);
     assertThat(audit("key")).containsExactlyInAnyOrder("b unsure", "c unpaid");
+  }
+
+  @Test
+  void anIdempotencyKeyIsNotGoodForAnotherSource() {
+    order("shared");
+    String[] key = {"Idempotency-Key", "k-2"};
+
+    first.post("/v1/events?source=one", payment("shared", "a", "1"), key);
+    Described.Reply other = second.post("/v1/events?source=two", payment("shared", "b", "1"), key);
+    Described.Reply again = second.post("/v1/events?source=one", payment("shared", "a", "1"), key);
+
+    assertThat(other.status()).isEqualTo(422);
+    assertThat(again.json().path("repeated").asInt()).isOne();
+    assertThat(audit("shared")).containsExactlyInAnyOrder("b unsure", "c unpaid");
   }
 
   @Test

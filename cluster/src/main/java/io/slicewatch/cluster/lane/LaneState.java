@@ -53,6 +53,7 @@ final class LaneState implements RecordSink {
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
+  private KeyOwners keyOwners = new KeyOwners();
   private Note.Voters voters = Note.Voters.UNKNOWN;
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private LaneFrontier frontier;
@@ -190,6 +191,10 @@ final class LaneState implements RecordSink {
 
   Receipts receipts() {
     return receipts;
+  }
+
+  KeyOwners keyOwners() {
+    return keyOwners;
   }
 
   /** See {@link Note.Guessed}. */
@@ -389,6 +394,7 @@ final class LaneState implements RecordSink {
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
+      case Note.Claimed claimed -> keyOwners.add(claimed);
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -491,7 +497,8 @@ final class LaneState implements RecordSink {
         lastTimes.stored(),
         delays.all(),
         List.copyOf(stretches),
-        guessedAtNs);
+        guessedAtNs,
+        keyOwners.stored());
   }
 
   private static LaneState of(LaneHead head) {
@@ -510,6 +517,9 @@ final class LaneState implements RecordSink {
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
     state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
+    if (head.keyOwners() != null) {
+      state.keyOwners = new KeyOwners(head.keyOwners());
+    }
     if (head.delays() != null) {
       state.delays.add(head.delays());
     }

@@ -116,6 +116,8 @@ public record Post(
      * number is the body's.
      */
     KEY,
+    /** The same, but the key was first used for another source. The post can only be a repeat. */
+    ANOTHERS_KEY,
     /** The receiving node, so that it can send the post again. See {@link PostDesk}. */
     NODE
   }
@@ -149,6 +151,10 @@ public record Post(
       List<Line> lines) {
     Part withoutLines() {
       return new Part(source, numbering, incarnation, firstSequence, ownTimes, List.of());
+    }
+
+    Part withAnothersKey() {
+      return new Part(source, Numbering.ANOTHERS_KEY, incarnation, firstSequence, ownTimes, lines);
     }
 
     Part numbered(long newIncarnation, long newFirstSequence) {

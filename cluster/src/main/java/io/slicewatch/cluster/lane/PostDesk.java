@@ -52,6 +52,7 @@ public final class PostDesk implements Actor {
    * @param again the answer that made the node read this post again, if one did
    * @param uploadNs see {@link Post.Arrival}
    * @param home what chooses its lane, or null for the name of its first source
+   * @param key the hash of its idempotency key alone, if it has one
    */
   public record Submit(
       Post post,
@@ -62,7 +63,8 @@ public final class PostDesk implements Actor {
       int change,
       @Nullable Reread again,
       long uploadNs,
-      @Nullable String home)
+      @Nullable String home,
+      @Nullable Long key)
       implements Message {
     /** Submits a post that arrived all at once. */
     public Submit(
@@ -73,7 +75,7 @@ public final class PostDesk implements Actor {
         long readNs,
         int change,
         @Nullable Reread again) {
-      this(post, refused, onArrival, earliestNs, readNs, change, again, 0, null);
+      this(post, refused, onArrival, earliestNs, readNs, change, again, 0, null, null);
     }
 
     /** Submits a post whose reading no change of rules can outdate. */
@@ -185,13 +187,15 @@ public final class PostDesk implements Actor {
   /** A post that its lane has not answered yet. */
   private static final class Open {
     final Address caller;
-    final Forward forward;
     final int lane;
     final long earliestNs;
     final long submittedNs;
+    Forward forward;
     long epoch;
     long pauseNs;
     int unansweredCopies;
+
+    /** Null while its key is being claimed. */
     Context.@Nullable Timer resending;
 
     Open(Address caller, Forward forward, int lane, long earliestNs, long submittedNs) {
@@ -207,6 +211,7 @@ public final class PostDesk implements Actor {
   private final NodeServices services;
   private final ClusterClock clock;
   private final LaneReach reach;
+  private final KeyClaims claims;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
@@ -225,6 +230,7 @@ public final class PostDesk implements Actor {
     this.clock = services.clock();
     this.map = map;
     this.reach = new LaneReach(context, this::postLanes);
+    this.claims = new KeyClaims(context);
     // A late answer to an earlier process must find no post.
     this.nextId = context.random().nextLong();
   }
@@ -243,6 +249,7 @@ public final class PostDesk implements Actor {
     switch (message) {
       case Submit submit -> submit(from, submit);
       case Return answer -> answered(answer);
+      case KeyClaims.Ruling ruling -> claims.heard(ruling);
       case Ask _ -> {
         reach.start();
         context.send(from, report());
@@ -275,7 +282,7 @@ public final class PostDesk implements Actor {
             submit.uploadNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
-    int lane = laneOf(Objects.requireNonNullElse(submit.home(), first.source()));
+    int lane = laneOf(Post.hash(Objects.requireNonNullElse(submit.home(), first.source()))).id();
     Open before = submit.again() == null ? null : rereading.remove(submit.again().id());
     if (submit.again() != null && before == null) {
       context.send(caller, new Unanswered(lane));
@@ -315,6 +322,24 @@ public final class PostDesk implements Actor {
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
     open.put(sent.forward.id(), sent);
+    Long key = submit.key();
+    if (key == null || submit.refused()) {
+      send(sent, FIRST_RESEND_NS);
+    } else {
+      var claim = new KeyClaims.Claim(sent.forward.id(), key, (int) Post.hash(first.source()));
+      claims.ask(laneOf(key), claim, isAnothers -> claimed(sent, isAnothers));
+    }
+  }
+
+  /** Only the post's own lane can tell whether it is a repeat, and make it a gap if it is not. */
+  private void claimed(Open sent, boolean isAnothers) {
+    if (isAnothers) {
+      Post post = sent.forward.post();
+      List<Post.Part> parts = post.parts().stream().map(Post.Part::withAnothersKey).toList();
+      sent.forward =
+          new Forward(
+              sent.forward.id(), post.with(parts, post.arrival()), false, sent.forward.change());
+    }
     send(sent, FIRST_RESEND_NS);
   }
 
@@ -363,9 +388,9 @@ public final class PostDesk implements Actor {
     return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
   }
 
-  private int laneOf(String source) {
+  private LogChain laneOf(long hash) {
     List<LogChain> lanes = postLanes();
-    return lanes.get(Math.floorMod(Post.hash(source), lanes.size())).id();
+    return lanes.get(Math.floorMod(hash, lanes.size()));
   }
 
   private void send(Open post, long pauseNs) {
@@ -401,8 +426,8 @@ public final class PostDesk implements Actor {
         .filter(lane -> map.log(lane.id()).open().epoch() != lane.open().epoch())
         .forEach(lane -> reach.trust(lane.id()));
     for (Open post : open.values()) {
-      if (map.log(post.lane).open().epoch() != post.epoch) {
-        requireNonNull(post.resending).cancel();
+      if (post.resending != null && map.log(post.lane).open().epoch() != post.epoch) {
+        post.resending.cancel();
         send(post, FIRST_RESEND_NS);
       }
     }

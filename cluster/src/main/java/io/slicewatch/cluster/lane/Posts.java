@@ -153,9 +153,11 @@ final class Posts {
       boolean continues = part.numbering() == Post.Numbering.CLIENT && first > 0;
       if (receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())) {
         return Post.Conflict.Cause.FORGOTTEN;
+      } else if (part.numbering() == Post.Numbering.ANOTHERS_KEY) {
+        return Post.Conflict.Cause.KEY_REUSED;
       }
       return continues ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
-    } else if (part.numbering() == Post.Numbering.KEY) {
+    } else if (part.numbering() != Post.Numbering.CLIENT) {
       boolean isSameBody = first + part.lines().size() == known.nextSequence;
       return isSameBody ? null : Post.Conflict.Cause.KEY_REUSED;
     } else if (first < known.firstSequence && !part.lines().isEmpty()) {

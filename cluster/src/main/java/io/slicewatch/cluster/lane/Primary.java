@@ -194,6 +194,8 @@ final class Primary implements ClientListener {
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward ->
           forerunners.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
+      case KeyClaims.Claim claim ->
+          context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> postWatch.expect(expect.types());

@@ -196,7 +196,8 @@ final class EventRoutes {
         change,
         again,
         Math.max(0, call.arrival().wholeNs() - call.arrival().earliestNs()),
-        null);
+        null,
+        options.key() == null ? null : Post.hash(options.key()));
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

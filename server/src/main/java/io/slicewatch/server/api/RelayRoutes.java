@@ -79,7 +79,8 @@ final class RelayRoutes {
             rules.change(),
             again,
             0,
-            batch.header().log().home());
+            batch.header().log().home(),
+            null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());

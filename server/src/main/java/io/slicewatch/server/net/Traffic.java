@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.cluster.lane.KeyClaims;
 import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;
@@ -35,6 +36,8 @@ enum Traffic {
       return LOG;
     } else if (envelope.message() instanceof PostDesk.Ask
         || envelope.message() instanceof PostDesk.Report
+        || envelope.message() instanceof KeyClaims.Claim
+        || envelope.message() instanceof KeyClaims.Ruling
         || envelope.message() instanceof LaneReach.Probe) {
       return LOG;
     }

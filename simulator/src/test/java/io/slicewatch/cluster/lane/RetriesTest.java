@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Tags;
 import java.util.List;
@@ -122,17 +121,6 @@ class RetriesTest {
     assertThat(
             answerTo(new Posted(RULES).event("", "tick", "b").as(Post.Numbering.KEY, 7, 9, null)))
         .isEqualTo(new Post.Conflict(Post.Conflict.Cause.KEY_REUSED, 501));
-  }
-
-  @Test
-  @KnownBug("L6")
-  void aKeyIsGoodForOneBodyWhateverItsFirstSource() {
-    rig.post(new Posted(RULES).event("one", "tick", "a").as(Post.Numbering.KEY, 7, 500, null));
-
-    assertThat(
-            answerTo(
-                new Posted(RULES).event("two", "tick", "b").as(Post.Numbering.KEY, 7, 9, null)))
-        .isInstanceOf(Post.Conflict.class);
   }
 
   @Test
