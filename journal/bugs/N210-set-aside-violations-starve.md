@@ -1,6 +1,6 @@
 # N210: after one short outage, a webhook that limits its calls never got that outage's violations
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the clients and connectors on real processes. The fixes of [N54](N54-poison-piles-up.md) and [N162](N162-courier-makes-its-own-429s.md) caused it, and no release has it.
 
@@ -14,5 +14,14 @@ State: partly fixed
 
 **Cost.** A verdict that always gets a 503 now holds new ones up for 3.5 s at each of its turns, and one that always gets a 429 for 105 s.
 
-**Left.** A receiver that takes less than one call in 4 s, and says so with a 503. What was set aside may wait until no more verdicts come, and `status` warns meanwhile. Twelve tries would mend that, but proxies also give a 503
-when a verdict crashes the service behind them, and that verdict would then hold up all others for minutes. `PacingTest.evenIfItIsVerySlowAndSaysSoWithA503` is expected to fail.
+## A slower limit that answers 503
+
+Four tries take 3.5 s, so a receiver that took less than one call in 4 s still starved what was set aside. Twelve tries for every 503 would let one bad verdict hold up all others for minutes.
+
+**Fix.** The courier learns the limit (`CallLimit`). Once new verdicts too have had a 503, in two spells in a row between successes, a notification keeps its turn for as long as the shorter spell. A 503 after that time disproves the limit.
+
+**Test.** `PacingTest.evenIfItIsVerySlowAndSaysSoWithA503`. In virtual time every limit from one call in 2 s to one in 60 s passes, after outages of 8 s and 60 s. Of those 118 cases 73 failed before.
+
+**Cost.** If a verdict crashes its receiver, every third crash may take about twice as long.
+
+**Left.** A receiver whose successes are over 90 s apart cannot be told from one that has outages.

@@ -48,6 +48,9 @@ final class Backlog {
   /** What has failed alone waits at most this many turns for all else. */
   private static final int TURNS_BEFORE_LONE = 8;
 
+  /** Others' turns are 15 s apart in an outage, so a service gets minutes to start again. */
+  private static final int TURNS_AFTER_CRASH = 40;
+
   private static final long BETWEEN_DOUBTS_NS = Duration.ofSeconds(5).toNanos();
 
   /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
@@ -121,6 +124,7 @@ final class Backlog {
 
   private @Nullable Long newHeldUntilNanos;
   private int turnsSinceLone;
+  private int turnsBeforeLoneIsDue;
 
   /**
    * @param subject gets at least every other turn
@@ -214,6 +218,14 @@ final class Backlog {
     restUntilNanos.put(isRetryingLoneFailures(), nanos);
   }
 
+  /**
+   * What has failed alone may have brought the receiver down, and would do so whenever it came up.
+   * So while there is anything else to try, it waits for that to pass.
+   */
+  void spareReceiver() {
+    turnsBeforeLoneIsDue = TURNS_AFTER_CRASH;
+  }
+
   /** Keeps back what is new, unless the receiver accepts something sooner. */
   void holdNewUntil(long nanos) {
     newHeldUntilNanos = nanos;
@@ -247,6 +259,7 @@ final class Backlog {
     }
     sending = queue;
     turnsSinceLone = queue.failedAlone ? 0 : Math.min(turnsSinceLone + 1, TURNS_BEFORE_LONE);
+    turnsBeforeLoneIsDue = Math.max(0, turnsBeforeLoneIsDue - 1);
     lastSentNanos.put(queue.subject, nowNanos);
     List<Loss> told = queue.equals(LOSSES) ? List.copyOf(losses) : List.of();
     long from = told.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
@@ -279,6 +292,7 @@ final class Backlog {
           .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
     }
     newHeldUntilNanos = null;
+    turnsBeforeLoneIsDue = 0;
     if (isRetrying()) {
       restUntilNanos.remove(isRetryingLoneFailures());
     }
@@ -444,6 +458,11 @@ final class Backlog {
   }
 
   private boolean isDue(Queue queue, long nowNanos) {
+    if (queue.failedAlone
+        && turnsBeforeLoneIsDue > 0
+        && queues.keySet().stream().anyMatch(other -> !other.failedAlone)) {
+      return false;
+    }
     if (wasRefused(queue)) {
       return nowNanos - restUntilNanos.getOrDefault(queue.failedAlone, nowNanos) >= 0;
     }

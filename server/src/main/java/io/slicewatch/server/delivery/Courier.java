@@ -176,7 +176,7 @@ final class Courier implements Runnable {
     while (true) {
       try {
         receiver.send(notification);
-        pacing.accepted();
+        pacing.accepted(System.nanoTime());
         failuresInARow = 0;
         problem = backlog.holdsRefused() ? problem : null;
         return pacing.pause();

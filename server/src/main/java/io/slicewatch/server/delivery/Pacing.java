@@ -25,6 +25,7 @@ final class Pacing {
   private static final int PROMPT_REFUSALS = 12;
 
   private final Backlog backlog;
+  private final CallLimit limit = new CallLimit();
   private Duration pause = Duration.ZERO;
 
   // Since the last success. Lone failures say nothing about the receiver, and are counted apart.
@@ -47,7 +48,8 @@ final class Pacing {
     return pause;
   }
 
-  void accepted() {
+  void accepted(long nowNanos) {
+    limit.accepted(nowNanos);
     loneFailures = backlog.isRetryingLoneFailures() ? 0 : loneFailures;
     backlog.accepted();
     if (failures >= FAILURES_TO_DIVIDE) {
@@ -67,7 +69,8 @@ final class Pacing {
     boolean isLikeOthers = backlog.holdsRefused() && failure.mayRecurForThisBody();
     boolean mayPassAsItIs = isNew && !isLikeOthers && failures < FAILURES_TO_DIVIDE;
     // If it gave up its turn, the same notification might get every turn that the receiver refuses.
-    boolean keepsTurn = ++allFailures < failure.triesWhileBusy();
+    boolean isTooSoon = failure.status == 503 && limit.explainsRefusal(isNew, nowNanos);
+    boolean keepsTurn = ++allFailures < failure.triesWhileBusy() || isTooSoon;
     if (!wasReached || keepsTurn || (mayPassAsItIs && !failure.isRefusal())) {
       pause = backOff(keepsTurn ? allFailures : failures);
       return false;
@@ -75,10 +78,13 @@ final class Pacing {
     backlog.refused(String.valueOf(failure.getMessage()), failure.blamesContent());
     boolean isPrompt = failure.mayRecurForThisBody();
     backlog.restUntil(nowNanos + rest(count, isPrompt).toNanos());
+    if (!isPrompt && backlog.isRetryingLoneFailures()) {
+      backlog.spareReceiver();
+    }
     if (isNew) {
       backlog.holdNewUntil(nowNanos + rest(++newFailures, isPrompt).toNanos());
     }
-    pause = isPrompt ? WHILE_HALVING : SHORTEST_PAUSE;
+    pause = isPrompt || failure.status == 503 ? WHILE_HALVING : SHORTEST_PAUSE;
     return true;
   }
 

@@ -2,7 +2,6 @@ package io.slicewatch.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -110,10 +109,31 @@ class PacingTest {
     assertThat(delayNs.keySet()).containsAll(IntStream.range(0, before).boxed().toList());
   }
 
-  @Test
-  @KnownBug("N210")
-  void evenIfItIsVerySlowAndSaysSoWithA503() {
-    aSlowerOneGetsTheVerdictsOfItsOutageToo(503, 10, 8);
+  @ParameterizedTest
+  @CsvSource({"5,60", "6,8", "7,60", "10,8", "12,60", "20,60", "40,8", "60,8"})
+  void evenIfItIsVerySlowAndSaysSoWithA503(int everySeconds, int outageSeconds) {
+    aSlowerOneGetsTheVerdictsOfItsOutageToo(503, everySeconds, outageSeconds);
+  }
+
+  /** One verdict always gets a 503, and takes the service behind the proxy down for a while. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 5, 10, 15, 30})
+  void aVerdictThatCrashesItsReceiverDoesNotKeepItDown(int downSeconds) {
+    long[] upNs = {0};
+
+    run(
+        900,
+        1200,
+        numbers -> {
+          if (nowNs >= upNs[0] && !numbers.contains(30)) {
+            return OK;
+          }
+          upNs[0] = nowNs < upNs[0] ? upNs[0] : nowNs + downSeconds * SECOND;
+          return 503;
+        });
+
+    assertThat(delayNs).hasSize(899);
+    assertThat(losses).isEmpty();
   }
 
   private void run(int mostStored, int untilSecond, ToIntFunction<List<Integer>> receiver) {
@@ -137,7 +157,7 @@ class PacingTest {
       int status = receiver.applyAsInt(numbers);
       calls++;
       if (status == OK) {
-        pacing.accepted();
+        pacing.accepted(nowNs);
         numbers.forEach(number -> delayNs.put(number, nowNs - storedNs(number)));
         next = null;
       } else if (pacing.failed(new PostFailure("failed", status), nowNs)) {
