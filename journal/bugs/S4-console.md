@@ -1,6 +1,6 @@
 # S4: the console showed health, rates and steps that were not so
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that used the console in a browser, and by a model's review of the server.
 
@@ -18,6 +18,15 @@ State: partly fixed
 
 **Tests.** `ConsoleDoubtTest`, and the Escapes in `SecuredClusterTest`.
 
-**Left.** Alerts are listed in the order in which they were stored. One that passed a storm lies under that storm's later verdicts, so it can be missing from the first
-200. The list now says that it shows those stored last. A search in the order of time would need an index of the log.
-`ConsoleDoubtTest.anAlertThatPassedAStormIsListedAmongTheNewest` is expected to fail.
+## An alert that passed a storm
+
+Alerts were listed in the order in which they were stored. One that passed a storm lies under that storm's later verdicts, so it was missing from the first 200.
+
+**Fix.** A page's last 50 places go to the latest by time of all verdicts but the 150 that were stored last (`passers.js`). The search takes `later_than`, and the log's table of contents tells it how far back such verdicts can be.
+
+**Dropped.** A page in the order of time alone would hide a withdrawal, which has its violation's time, and any alert that came late.
+
+**Test.** `ConsoleDoubtTest.anAlertThatPassedAStormIsListedAmongTheNewest`, in Chromium. Its first form was wrong: its filter matched none of the storm, so it waited for 2,000 deadlines that were truly 30 s newer than the alert.
+It now holds the storm back with a silent source, and checks the page while it is live, after a reload and after Older.
+
+**Cost.** A full page makes one more search when it changes, which reads the storm's batches once.

@@ -3,9 +3,9 @@ package io.slicewatch.cli;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static java.util.stream.Collectors.joining;
 
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,12 +17,16 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The console in a real browser says what it does not know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleDoubtTest {
   private final Chromium chromium = new Chromium();
   private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
@@ -116,21 +120,35 @@ class ConsoleDoubtTest {
     assertThat(page.locator("tbody a").nth(280)).isInViewport();
   }
 
-  /** The later alert passes the storm on its way to the log, unless the storm is stored first. */
+  /**
+   * A silent source holds up the storm's rule, so the later alert is stored first. The other tests'
+   * deadlines would be later than both.
+   */
   @Test
-  @KnownBug(value = "S4", always = false)
+  @Order(1)
   void anAlertThatPassedAStormIsListedAmongTheNewest() {
+    String slow = "/v1/events?source=slow&incarnation=a&types=close&sequence=0";
     post("{'event':'close','account':'stormy'}");
+    String now = client.call("GET", "/v1/status", null).path("time").asString();
+    new Described(node).post(slow + "&promise=" + now, "");
+    post("{'event':'hold','account':'stormy','hold':'again','amount':1}\n".repeat(2000));
     post("{'event':'hold','account':'calm','hold':'after-the-storm','amount':1}");
-    String last = "{'event':'capture','hold':'after-the-storm','amount':2}";
-    post(holdsOf("stormy", 2000) + last);
-    open("alerts?text=stormy-1999");
-    assertThat(page.locator("tbody tr")).hasCount(1);
-
+    post("{'event':'capture','hold':'after-the-storm','amount':2}");
+    Locator passer = page.locator("tbody").getByText("after-the-storm");
     open("alerts");
-    assertThat(page.locator("tbody tr")).hasCount(200);
+    assertThat(passer).hasCount(1);
 
-    Assertions.assertThat(page.locator("tbody").getByText("after-the-storm").count()).isOne();
+    new Described(node).post(slow + "&close=true", "");
+    assertThat(page.locator("tbody tr")).hasCount(200);
+    assertThat(passer).hasCount(1);
+
+    page.reload();
+    assertThat(page.locator("tbody tr")).hasCount(200);
+    assertThat(passer).hasCount(1);
+
+    page.getByText("Older").click();
+    assertThat(page.locator("tbody tr")).hasCount(400);
+    assertThat(passer).hasCount(1);
   }
 
   private static String holdsOf(String account, int count) {

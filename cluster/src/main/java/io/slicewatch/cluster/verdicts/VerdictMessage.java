@@ -28,6 +28,9 @@ public interface VerdictMessage extends Message {
   /** Asks where the verdicts are whose times are this or later. Answered like {@link FindEnd}. */
   record FindSince(long number, long timeNs) implements VerdictMessage {}
 
+  /** The same, but answered at once, so perhaps by a primary that has been deposed. */
+  record PeekSince(long timeNs) implements VerdictMessage {}
+
   /** The answer to the {@link FindSince} with this number: all are between these cursors. */
   record Span(long number, long first, long end) implements VerdictMessage {}
 

@@ -18,6 +18,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.End;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Get;
+import io.slicewatch.cluster.verdicts.VerdictMessage.PeekSince;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Query;
@@ -155,6 +156,7 @@ public final class VerdictStore implements LogOwner {
       case Read read -> term().readers().read(from, read, trimOffset);
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
+      case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));
       case Get get -> replyAfter(BARRIER, from, () -> values.get(get.key()));
       case Put put ->
           values

@@ -8,10 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.traces.Times;
-import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.Protocol;
-import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +61,7 @@ record PostOptions(
     require(
         numbered == (incarnation != null) && (!numbered || source != null),
         "sequence goes with source and incarnation, which is any text that is new each time that the numbering starts again");
-    long promiseNs = promiseNs(call.parameter("promise"));
+    long promiseNs = Objects.requireNonNullElse(Words.timeOf(call, "promise"), Post.ABSENT);
     boolean closes = flag(call, "close");
     boolean ownTimes = closes || promiseNs != Post.ABSENT;
     // With on_arrival nothing waits for the post, and no delay makes a gap. It is off because a
@@ -128,18 +125,6 @@ record PostOptions(
     String text = Objects.requireNonNullElse(call.parameter(name), "false");
     require(text.matches("true|false"), name + " must be true or false");
     return text.equals("true");
-  }
-
-  private static long promiseNs(@Nullable String text) {
-    try {
-      // An unescaped + in an offset arrives as a space.
-      return text == null
-          ? Post.ABSENT
-          : new Times(TraceOptions.DEFAULT)
-              .parse(text.replaceFirst("(:\\d\\d(\\.\\d+)?) (\\d\\d:?\\d\\d)$", "$1+$3"));
-    } catch (DateTimeException e) {
-      throw HttpFailure.badRequest("promise is '" + text + "', " + e.getMessage());
-    }
   }
 
   private static void require(boolean holds, String message) {

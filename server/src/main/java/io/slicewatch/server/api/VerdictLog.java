@@ -20,6 +20,11 @@ public interface VerdictLog {
       }
 
       @Override
+      public long firstSince(long timeNs) {
+        return ask(new VerdictMessage.PeekSince(timeNs), 0, VerdictMessage.Span.class).first();
+      }
+
+      @Override
       public byte @Nullable [] get(String key) {
         return ask(new VerdictMessage.Get(key), 0, VerdictMessage.Value.class).value();
       }
@@ -39,6 +44,9 @@ public interface VerdictLog {
 
   /** A cursor past every verdict that was stored before the call. */
   long end();
+
+  /** A cursor before which every verdict is earlier than a time. */
+  long firstSince(long timeNs);
 
   /** Reads one of the small values that are kept beside the verdicts. */
   byte @Nullable [] get(String key);

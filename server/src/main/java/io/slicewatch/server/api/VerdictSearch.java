@@ -55,6 +55,7 @@ final class VerdictSearch {
   private final @Nullable String rule;
   private final List<String> kinds;
   private final String text;
+  private final @Nullable Long laterThanNs;
   private final int limit;
   private final List<Found> found = new ArrayList<>();
   private long foundChars;
@@ -71,6 +72,7 @@ final class VerdictSearch {
     String kind = call.parameter("verdict");
     this.kinds = kind == null ? KINDS : List.of(kind.split(",", -1));
     this.text = lower(Objects.requireNonNullElse(call.parameter("text"), "").strip());
+    this.laterThanNs = Words.timeOf(call, "later_than");
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
     this.after = call.number("after", 0, Long.MAX_VALUE);
     if (!KINDS.containsAll(kinds)) {
@@ -91,6 +93,7 @@ final class VerdictSearch {
   Answer run() {
     long end = log.read(Read.peek(Long.MAX_VALUE, 0)).end();
     before = Math.min(before, end);
+    after = laterThanNs == null ? after : Math.max(after, log.firstSince(laterThanNs + 1));
     call.reserve(before > after ? MEMORY_BYTES : 0);
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
     long startedAt = before;
@@ -154,7 +157,7 @@ final class VerdictSearch {
     ArrayDeque<Match> matches = new ArrayDeque<>();
     VerdictBatch batch = new VerdictBatch(bytes);
     for (int number = 0; number < verdicts && batch.next(); number++) {
-      if (isWanted(batch.model())) {
+      if ((laterThanNs == null || batch.timeNs() > laterThanNs) && isWanted(batch.model())) {
         Verdict verdict = batch.verdict();
         if (text.isEmpty() || hasText(verdict)) {
           matches.add(new Match(number, verdict));

@@ -3,6 +3,11 @@ package io.slicewatch.server.api;
 import io.slicewatch.engine.VerdictJson;
 import java.util.HexFormat;
 import java.util.Locale;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TraceOptions;
+import java.time.DateTimeException;
 import org.jspecify.annotations.Nullable;
 
 /** How values appear in answers. */
@@ -16,6 +21,21 @@ final class Words {
   /** RFC 3339, or null for the times that stand for "none yet" and "never". */
   static @Nullable String time(long epochNs) {
     return isTime(epochNs) ? VerdictJson.time(epochNs) : null;
+  }
+
+  /** Reads a parameter that is a time, if it is given. */
+  static @Nullable Long timeOf(Call call, String name) {
+    String text = call.parameter(name);
+    if (text == null) {
+      return null;
+    }
+    try {
+      // An unescaped + in an offset arrives as a space.
+      return new Times(TraceOptions.DEFAULT)
+          .parse(text.replaceFirst("(:\\d\\d(\\.\\d+)?) (\\d\\d:?\\d\\d)$", "$1+$3"));
+    } catch (DateTimeException e) {
+      throw HttpFailure.badRequest(name + " is '" + text + "', " + e.getMessage());
+    }
   }
 
   /** How far a time is behind now, or null if it is not a time. */

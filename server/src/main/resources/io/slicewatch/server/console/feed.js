@@ -2,6 +2,7 @@
 
 import { get, sleep, watchStatus } from './api.js';
 import { card, chips, count, dateAndClock, h, notice, pill, route, table, update, verdictPill } from './dom.js';
+import { Passers } from './passers.js';
 import { isSettled } from './settled.js';
 
 const SHOWN = 200;
@@ -34,6 +35,7 @@ class Matches {
   before;
   end;
   status;
+  passers = new Passers((range) => this.search(range));
 
   constructor(filter) {
     this.filter = filter;
@@ -41,6 +43,15 @@ class Matches {
 
   get isSearching() {
     return this.end === undefined || (this.before !== undefined && this.rows.length < this.wanted);
+  }
+
+  /** Whether more are stored than the page can show. */
+  get isCut() {
+    return this.rows.length >= this.wanted + (this.before === undefined ? 1 : 0);
+  }
+
+  get shown() {
+    return this.isCut ? this.passers.among(this.rows.slice(0, this.wanted)) : this.rows;
   }
 
   /** Violations come with their withdrawals, or a withdrawn one would seem to stand. */
@@ -74,6 +85,10 @@ class Matches {
     return found.length > 0;
   }
 
+  async addPassers() {
+    return this.isCut && this.passers.step(this.rows.slice(0, this.wanted));
+  }
+
   /** Cuts between two entries of the log, where a search can go on. */
   dropBeyondWanted() {
     const last = this.rows[this.wanted - 1]?.cursor;
@@ -85,8 +100,8 @@ class Matches {
 }
 
 function draw(list, matches) {
-  const { rows, wanted, before, isSearching } = matches;
-  const withdrawn = new Set(rows.map((row) => row.verdict.withdraws));
+  const { rows, shown, wanted, before, isSearching } = matches;
+  const withdrawn = new Set([...rows, ...shown].map((row) => row.verdict.withdraws));
   const open = (row) => ({
     class: 'link',
     'data-key': row.verdict.id,
@@ -100,9 +115,9 @@ function draw(list, matches) {
   };
   const none = Object.keys(matches.filter).length ? 'No stored verdict matches.' : 'No verdicts here.';
   update(list,
-    rows.length ? table(columns(withdrawn, matches.status), rows.slice(0, wanted), open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
+    rows.length ? table(columns(withdrawn, matches.status), shown, open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
     rows.length ? h('footer', {},
-      `The ${count(Math.min(rows.length, wanted))} that were stored last${isSearching ? ', and searching on…' : ''}`,
+      `The newest ${count(shown.length)}${isSearching ? ', and searching on…' : ''}`,
       (before !== undefined || rows.length > wanted) && h('button', { click: older }, 'Older')) : '');
 }
 
@@ -116,6 +131,7 @@ async function follow(matches, list, trouble, isFollowing, signal) {
     try {
       let changed = matches.isSearching;
       if (changed) await matches.addOlder();
+      changed = (await matches.addPassers()) || changed;
       if ((isFollowing() || trouble.hasChildNodes()) && performance.now() - polledAt > POLL_MS) {
         if (isFollowing()) changed = (await matches.addNewer(signal)) || changed;
         else await matches.search({ after: matches.end, limit: 1 });

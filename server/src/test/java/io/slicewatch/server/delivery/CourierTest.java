@@ -190,6 +190,11 @@ class CourierTest implements VerdictLog {
   }
 
   @Override
+  public long firstSince(long timeNs) {
+    return 0;
+  }
+
+  @Override
   public long end() {
     return batches.size();
   }
