@@ -1,13 +1,13 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.engine.VerdictJson;
-import java.util.HexFormat;
-import java.util.Locale;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.traces.Times;
 import io.slicewatch.traces.TraceOptions;
 import java.time.DateTimeException;
+import java.util.HexFormat;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** How values appear in answers. */

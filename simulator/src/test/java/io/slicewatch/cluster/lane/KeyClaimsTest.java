@@ -128,8 +128,8 @@ class KeyClaimsTest {
     var primary = cluster.map().lanes().getFirst().primary();
     world
         .network()
-        .setFilter(
-            (from, to, _) -> isSilent && from.equals(PostDesk.address(node.id())) && to.equals(primary));
+        .setFilter((from, to, _) ->
+            isSilent && from.equals(PostDesk.address(node.id())) && to.equals(primary));
   }
 
   private String sourceIn(int lane, int index) {
