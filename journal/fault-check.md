@@ -189,4 +189,4 @@ With the old clients but a lane's primary as the victim of the empty disk, that 
 was also late news, as [the manual](../docs/http.md) says. The check did not know that. The timing and the workload are unchanged.
 
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
-`CheckerTest` shows each of those bounds.
+`CheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.

@@ -30,4 +30,6 @@ So it leaves one folder empty, which makes the lanes wait for a vouch, and the t
 
 A later tester followed `demo` from the archive, `drain --cancel`, and upgrades with Kafka, Node and Alertmanager. That found N220 to N228, and that the archive lacked the journal that its README links to.
 
-**Left.** systemd itself was not tried. Every build is called 0.1.0, so nothing tells an operator which one a node has. `status` at a drained node calls the cluster not ready. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
+**The systemd unit** passes `systemd-analyze verify`. Its command also ran three secured nodes by the manual's steps, with the unit's confinement made by hand: another user, no home, a read-only root and a private `/tmp`. They raised an alert, and exited with 143.
+
+**Left.** systemd itself did not run it. Every build is called 0.1.0, so nothing tells an operator which one a node has. `status` at a drained node calls the cluster not ready. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
