@@ -45,6 +45,15 @@ public final class Posted {
     return this;
   }
 
+  /** Adds a line of which only the type could be read. */
+  public Posted keyless(String source, String type) {
+    List<Post.Line> lines = event(source, type, "unread").linesBySource.getOrDefault(source, List.of());
+    Post.Line line = lines.removeLast();
+    lines.add(
+        new Post.Line(line.number(), line.schema(), Post.ABSENT, Post.ABSENT, true, -1, -1, 0));
+    return this;
+  }
+
   public Post unnumbered() {
     return as(Post.Numbering.NODE, 0, 0, null);
   }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Posts without times, on their way from a node's port to their verdicts. */
 class PostedTimesTest {
@@ -34,6 +36,10 @@ class PostedTimesTest {
       rule stays_closed per id {
         state start  { on close -> closed }
         state closed { on use fail "used after close" -> done }
+      }
+      rule one_hold per id {
+        state start { on hold -> open }
+        state open  { on hold fail "held twice" -> done  on capture -> done  after 1s -> done }
       }
       rule settled per id {
         state start { on hold -> open  on capture fail "no hold" }
@@ -223,6 +229,78 @@ class PostedTimesTest {
     assertThat(verdicts()).contains("a inconclusive");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost) {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    run(1000);
+    bystander().pause();
+    run(6000);
+    Posted retry = event("pay", "capture", "a");
+    refuse(0, (hasKeys ? retry : new Posted(RULES).keyless("pay", "capture")).unnumbered());
+    if (othersPost) {
+      post(0, event("auth", "hold", "c").event("auth", "capture", "c").unnumbered());
+    }
+    cluster.hosts().forEach(Host::resume);
+    run(40_000);
+
+    assertThat(violations()).isEqualTo(hasKeys ? List.of("b not captured") : List.of());
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @Test
+  void aSecondRefusalUnderTheSameNumberIsAGapToo() {
+    for (String key : List.of("a", "b")) {
+      post(0, event("auth", "hold", key).unnumbered());
+      run(100);
+      refuse(new Posted(RULES).keyless("pay", "capture").numbered(0));
+      run(100);
+    }
+    run(8000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive", "b inconclusive");
+  }
+
+  /** The source's order is hold, capture, hold, and only the capture is refused. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 10, false",
+    "10, 5, 20, false",
+    "0, 10, 10, false",
+    "0, 10, 10, true",
+    "0, 10, 5, false",
+    "0, 10, 5, true"
+  })
+  void aRefusedEventKeepsItsPlaceInItsSourcesOrder(
+      long firstMs, long refusedMs, long nextMs, boolean isInOnePost) {
+    int sources = 12;
+    for (int i = 0; i < sources; i++) {
+      String key = "k" + i;
+      long startNs = post(0, event("clock", "use", "now").unnumbered()).tagNs() + 500 * MS;
+      Post.OwnTimes times = new Post.OwnTimes(0, startNs - 1, false);
+      Posted first = timed(new Posted(RULES), key, "hold", startNs + firstMs * MS, false);
+      post(0, first.as(Post.Numbering.CLIENT, 1, 0, times));
+      Posted wrong = timed(new Posted(RULES), key, "capture", startNs + refusedMs * MS, true);
+      if (isInOnePost) {
+        timed(wrong, key, "hold", startNs + nextMs * MS, false);
+      }
+      refuse(0, wrong.as(Post.Numbering.CLIENT, 1, 1, times));
+      Posted next = timed(new Posted(RULES), key, "hold", startNs + nextMs * MS, false);
+      post(0, next.as(Post.Numbering.CLIENT, 1, 1, new Post.OwnTimes(0, Post.ABSENT, true)));
+    }
+    run(8000);
+
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.message().equals("held twice"))
+        .hasSize(sources)
+        .noneMatch(Verdict::isViolation);
+  }
+
+  private static Posted timed(Posted post, String key, String type, long timeNs, boolean isWrong) {
+    return post.line("source-" + key, type, key, timeNs, Post.ABSENT, isWrong);
+  }
+
   @Test
   void aRefusalOutlivesAFailover() {
     post(0, event("pay", "hold", "a").unnumbered());
@@ -289,8 +367,12 @@ class PostedTimesTest {
   }
 
   private void refuse(Post post) {
-    long nowNs = world.host(1).monotonicNs();
-    assertThat(submit(world.host(1), new PostDesk.Submit(post, true, false, nowNs, nowNs)))
+    refuse(1, post);
+  }
+
+  private void refuse(int node, Post post) {
+    long nowNs = world.host(node).monotonicNs();
+    assertThat(submit(world.host(node), new PostDesk.Submit(post, true, false, nowNs, nowNs)))
         .isInstanceOf(Post.Noted.class);
   }
 

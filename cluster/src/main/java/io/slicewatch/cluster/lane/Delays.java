@@ -65,12 +65,15 @@ final class Delays {
         .toList();
   }
 
-  /** The hashes of a post's keys. */
+  /** The hashes of those of a post's keys that could be read. */
   static int[] keysOf(Post post) {
     IntStream.Builder hashes = IntStream.builder();
     for (Post.Part part : post.parts()) {
       for (Post.Line line : part.lines()) {
         int at = line.offset();
+        if (at < 0) {
+          continue;
+        }
         for (FieldType type : post.schemas().get(line.schema()).types()) {
           if (type == FieldType.KEY) {
             hashes.add(KeyHashes.hash(post.values(), at));

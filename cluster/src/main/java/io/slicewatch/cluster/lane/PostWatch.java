@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -123,6 +124,30 @@ final class PostWatch {
       gaps.delayed(List.copyOf(types), earliestNs, clock.nowNs() + Protocol.MAX_AHEAD_NS);
     }
     return awaits || isSlow;
+  }
+
+  /**
+   * A post without times was refused. It may be a retry, as an accepted one may. If some of its
+   * keys cannot be read, the gaps of this wait stay gaps for every key.
+   */
+  void refused(Post post) {
+    noticeSilence();
+    List<String> awaited = postedTypes().stream().filter(this::awaitsRetries).toList();
+    Set<String> types = new TreeSet<>();
+    boolean lacksKeys = false;
+    for (RefusedPost.Event event : RefusedPost.eventsOf(post)) {
+      if (awaited.contains(event.type())) {
+        types.add(event.type());
+        lacksKeys |= event.keys() == null;
+      }
+    }
+    openGaps(types, Long.MAX_VALUE);
+    noteKeys(post);
+    if (lacksKeys && !draft.state().delays().gapIds().isEmpty()) {
+      Note.Delay all = draft.state().delays().all();
+      draft.note(new Note.DelayOver());
+      draft.note(new Note.Delay(List.of(), all.keys(), all.filter()));
+    }
   }
 
   /**

@@ -93,6 +93,9 @@ final class Posts {
         sources.gather(skipping, post);
       }
       refusedPosts.add(post, skipping, nowNs);
+      if (post.arrival() != null) {
+        postWatch.refused(post);
+      }
       return answer;
     }
     if (post.arrival() != null) {
@@ -192,6 +195,9 @@ final class Posts {
   private Map<Integer, DropReason> acceptOwnTimes(Post post, @Nullable Source known, long nowNs) {
     Post.Part part = post.parts().getFirst();
     int repeats = repeats(part, known);
+    if (repeats < part.lines().size()) {
+      refusedPosts.precede(post, repeats);
+    }
     refusedPosts.replace(post);
     if (known != null
         && known.ended()

@@ -49,16 +49,22 @@ final class RefusedPost {
           Math.max(untilNs, other.untilNs));
     }
 
+    /** The same, if they may have happened as early as this. */
+    Span reaching(long earlyNs) {
+      return new Span(schema, count, timeNs, Math.min(fromNs, earlyNs), untilNs);
+    }
+
+    /** They are logged as another source's, so they must race with their own source's at a tie. */
     long errorNs() {
-      return Math.max(timeNs - fromNs, untilNs - timeNs);
+      return Math.max(timeNs - fromNs, untilNs - timeNs) + 1;
     }
   }
 
   final Post.Part first;
   final long refusedNs;
   final Map<Event, Span> events = new LinkedHashMap<>();
-  final long fromNs;
   final long untilNs;
+  long fromNs;
 
   /** The source, if it should have sent other events before this post. */
   final @Nullable Source skipping;
@@ -69,12 +75,14 @@ final class RefusedPost {
   /**
    * Reads a post.
    *
+   * @param known its source, if the lane has taken posts of that
    * @param promisedNs a time that its source's missing events are later than, unless they are late
    * @param lostNs the time of the lane's last loss. What is missing from before is in its gap, or
    *     was judged
    */
   RefusedPost(
       Post post,
+      @Nullable Source known,
       @Nullable Source skipping,
       List<String> skippedTypes,
       long promisedNs,
@@ -92,7 +100,12 @@ final class RefusedPost {
     long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
     for (Post.Part part : post.parts()) {
       long lastNs = 0;
-      for (Post.Line line : part.lines()) {
+      long[] laterNs = leastLaterTimes(part.lines());
+      for (int i = 0; i < laterNs.length; i++) {
+        Post.Line line = part.lines().get(i);
+        if (own != null && known != null && part.firstSequence() + i >= known.nextSequence) {
+          lastNs = Math.max(lastNs, known.lastNs);
+        }
         EventSchema schema = post.schemas().get(line.schema());
         long timeNs = Math.max(Math.max(line.timeNs(), line.tagNs() + 1), lastNs);
         Span span = new Span(schema, 1, earliestNs, earliestNs, latestNs);
@@ -100,6 +113,7 @@ final class RefusedPost {
           lastNs = own == null ? 0 : timeNs;
           long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
           span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);
+          span = own == null ? span : span.reaching(Math.max(laterNs[i], earliestNs));
         }
         events.merge(eventOf(post, part, line), span, Span::with);
       }
@@ -114,6 +128,35 @@ final class RefusedPost {
     }
     this.fromNs = leastNs;
     this.untilNs = mostNs;
+  }
+
+  /** For each line, the least own time of those after it. The client may send just those again. */
+  private static long[] leastLaterTimes(List<Post.Line> lines) {
+    long[] laterNs = new long[lines.size()];
+    long leastNs = Long.MAX_VALUE;
+    for (int i = laterNs.length - 1; i >= 0; i--) {
+      laterNs[i] = leastNs;
+      leastNs = lines.get(i).timeNs() > 0 ? Math.min(leastNs, lines.get(i).timeNs()) : leastNs;
+    }
+    return laterNs;
+  }
+
+  /**
+   * The same source goes on with these events, which have their own times. One that is not sent
+   * again came after all that were refused, whatever its time, so those reach back to it.
+   */
+  void precede(Post.Part next, List<Event> accepted, long promisedNs) {
+    if (first.ownTimes() == null || !isOfSameClient(next)) {
+      return;
+    }
+    long nextNs =
+        accepted.stream()
+            .filter(event -> event.asRefused().stream().limit(2).noneMatch(events::containsKey))
+            .mapToLong(event -> Math.max(event.ownNs, promisedNs + 1))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    events.replaceAll((_, span) -> span.reaching(nextNs));
+    fromNs = events.values().stream().mapToLong(Span::fromNs).reduce(fromNs, Math::min);
   }
 
   Set<String> types() {

@@ -72,7 +72,7 @@ final class RefusedPosts {
     }
     RefusedPost refused =
         new RefusedPost(
-            post, skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
+            post, sourceOf(post), skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
     if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }
@@ -84,14 +84,23 @@ final class RefusedPosts {
 
   /** A time that the events of a source with its own times are later than, unless they are late. */
   private long promisedNs(Post post) {
-    Source known = draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+    Source known = sourceOf(post);
     List<String> types = post.schemas().stream().map(EventSchema::name).toList();
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
 
-  /** A node sends a post again if its answer is slow. */
+  private @Nullable Source sourceOf(Post post) {
+    return draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+  }
+
+  /**
+   * A node sends a post again if its answer is slow. Only the node's own numbers show that, since a
+   * client that gives up on a post uses its numbers again.
+   */
   private static boolean isRepeat(RefusedPost post, RefusedPost other) {
-    return post.first.equals(other.first) && post.counts().equals(other.counts());
+    return post.first.numbering() == Post.Numbering.NODE
+        && post.first.equals(other.first)
+        && post.counts().equals(other.counts());
   }
 
   private boolean isFull() {
@@ -106,6 +115,16 @@ final class RefusedPosts {
     return waiting.size() > MAX_WAITING_POSTS
         || events > MAX_WAITING_EVENTS
         || keyBytes > MAX_WAITING_KEY_BYTES;
+  }
+
+  /** Takes a post with its own times that is being accepted, from one of its lines on. */
+  void precede(Post post, int fromLine) {
+    if (!waiting.isEmpty()) {
+      List<Event> events = RefusedPost.eventsOf(post);
+      List<Event> fresh = events.subList(fromLine, events.size());
+      long promisedNs = promisedNs(post);
+      waiting.forEach(refused -> refused.precede(post.parts().getFirst(), fresh, promisedNs));
+    }
   }
 
   /**
