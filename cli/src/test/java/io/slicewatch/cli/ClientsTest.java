@@ -147,7 +147,7 @@ class ClientsTest {
   @Order(9)
   void anAgentsLogIsListedWithItsEventsAndNotItsBytes() throws IOException {
     ClusterOption option = new ClusterOption();
-    option.cluster = cluster.endpoints().getFirst();
+    option.cluster = String.join(",", cluster.endpoints());
     Nodes nodes = RelayCalls.of(option);
     RelayedLog log = new RelayedLog("belfry", 1, List.of("ring"), null, 0, "a-host", null);
     byte[] json = "{\"@event\":\"ring\",\"bell\":\"counted\"}".getBytes(UTF_8);

@@ -33,13 +33,16 @@ class PostedTimesTest {
       event capture(id: key)
       event close(id: key)
       event use(id: key)
+      event lock(id: key)
+      event unlock(id: key)
+      event enter(id: key)
       rule stays_closed per id {
         state start  { on close -> closed }
         state closed { on use fail "used after close" -> done }
       }
-      rule one_hold per id {
-        state start { on hold -> open }
-        state open  { on hold fail "held twice" -> done  on capture -> done  after 1s -> done }
+      rule stays_locked per id {
+        state start  { on lock -> locked }
+        state locked { on enter fail "entered" -> done  on unlock -> done }
       }
       rule settled per id {
         state start { on hold -> open  on capture fail "no hold" }
@@ -262,7 +265,7 @@ class PostedTimesTest {
     assertThat(verdicts()).contains("a inconclusive", "b inconclusive");
   }
 
-  /** The source's order is hold, capture, hold, and only the capture is refused. */
+  /** The source's order is lock, unlock, enter, and only the unlock is refused. */
   @ParameterizedTest
   @CsvSource({
     "0, 0, 10, false",
@@ -270,7 +273,9 @@ class PostedTimesTest {
     "0, 10, 10, false",
     "0, 10, 10, true",
     "0, 10, 5, false",
-    "0, 10, 5, true"
+    "0, 10, 5, true",
+    "0, 0, 0, false",
+    "0, 0, 0, true"
   })
   void aRefusedEventKeepsItsPlaceInItsSourcesOrder(
       long firstMs, long refusedMs, long nextMs, boolean isInOnePost) {
@@ -279,20 +284,20 @@ class PostedTimesTest {
       String key = "k" + i;
       long startNs = post(0, event("clock", "use", "now").unnumbered()).tagNs() + 500 * MS;
       Post.OwnTimes times = new Post.OwnTimes(0, startNs - 1, false);
-      Posted first = timed(new Posted(RULES), key, "hold", startNs + firstMs * MS, false);
+      Posted first = timed(new Posted(RULES), key, "lock", startNs + firstMs * MS, false);
       post(0, first.as(Post.Numbering.CLIENT, 1, 0, times));
-      Posted wrong = timed(new Posted(RULES), key, "capture", startNs + refusedMs * MS, true);
+      Posted wrong = timed(new Posted(RULES), key, "unlock", startNs + refusedMs * MS, true);
       if (isInOnePost) {
-        timed(wrong, key, "hold", startNs + nextMs * MS, false);
+        timed(wrong, key, "enter", startNs + nextMs * MS, false);
       }
       refuse(0, wrong.as(Post.Numbering.CLIENT, 1, 1, times));
-      Posted next = timed(new Posted(RULES), key, "hold", startNs + nextMs * MS, false);
+      Posted next = timed(new Posted(RULES), key, "enter", startNs + nextMs * MS, false);
       post(0, next.as(Post.Numbering.CLIENT, 1, 1, new Post.OwnTimes(0, Post.ABSENT, true)));
     }
     run(8000);
 
     assertThat(subscriber.verdicts())
-        .filteredOn(verdict -> verdict.message().equals("held twice"))
+        .filteredOn(verdict -> verdict.message().equals("entered"))
         .hasSize(sources)
         .noneMatch(Verdict::isViolation);
   }

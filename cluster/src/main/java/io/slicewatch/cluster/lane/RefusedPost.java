@@ -49,9 +49,11 @@ final class RefusedPost {
           Math.max(untilNs, other.untilNs));
     }
 
-    /** The same, if they may have happened as early as this. */
-    Span reaching(long earlyNs) {
-      return new Span(schema, count, timeNs, Math.min(fromNs, earlyNs), untilNs);
+    /** The same, placed before a later event of their source that has this time. */
+    Span before(long nextNs) {
+      return nextNs > timeNs
+          ? this
+          : new Span(schema, count, nextNs - 1, Math.min(fromNs, nextNs - 1), untilNs);
     }
 
     /** They are logged as another source's, so they must race with their own source's at a tie. */
@@ -113,7 +115,7 @@ final class RefusedPost {
           lastNs = own == null ? 0 : timeNs;
           long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
           span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);
-          span = own == null ? span : span.reaching(Math.max(laterNs[i], earliestNs));
+          span = own == null ? span : span.before(Math.max(laterNs[i], earliestNs));
         }
         events.merge(eventOf(post, part, line), span, Span::with);
       }
@@ -143,7 +145,7 @@ final class RefusedPost {
 
   /**
    * The same source goes on with these events, which have their own times. One that is not sent
-   * again came after all that were refused, whatever its time, so those reach back to it.
+   * again came after all that were refused, whatever its time.
    */
   void precede(Post.Part next, List<Event> accepted, long promisedNs) {
     if (first.ownTimes() == null || !isOfSameClient(next)) {
@@ -155,7 +157,7 @@ final class RefusedPost {
             .mapToLong(event -> Math.max(event.ownNs, promisedNs + 1))
             .min()
             .orElse(Long.MAX_VALUE);
-    events.replaceAll((_, span) -> span.reaching(nextNs));
+    events.replaceAll((_, span) -> span.before(nextNs));
     fromNs = events.values().stream().mapToLong(Span::fromNs).reduce(fromNs, Math::min);
   }
 
