@@ -180,6 +180,9 @@ class KafkaTest {
       slow.flush();
       LockSupport.parkNanos(5_500_000_000L);
       slow.commitTransaction();
+      // The last record's gap may reach back to the last promise, so that must have passed these.
+      var _ =
+          eventually(() -> brief(verdictsOf("cases")), all -> all.contains("violation forgotten"));
       send(plain, "cases", 0, open("unreadable", Instant.now()));
       plain.flush();
       LockSupport.parkNanos(200_000_000);

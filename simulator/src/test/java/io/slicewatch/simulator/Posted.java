@@ -47,10 +47,15 @@ public final class Posted {
 
   /** Adds a line of which only the type could be read. */
   public Posted keyless(String source, String type) {
+    return keyless(source, type, Post.ABSENT);
+  }
+
+  /** The same, with a causal tag. */
+  public Posted keyless(String source, String type, long tagNs) {
     List<Post.Line> lines = event(source, type, "unread").linesBySource.getOrDefault(source, List.of());
     Post.Line line = lines.removeLast();
     lines.add(
-        new Post.Line(line.number(), line.schema(), Post.ABSENT, Post.ABSENT, true, -1, -1, 0));
+        new Post.Line(line.number(), line.schema(), Post.ABSENT, tagNs, true, -1, -1, 0));
     return this;
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Posts without times, on their way from a node's port to their verdicts. */
 class PostedTimesTest {
@@ -282,7 +283,7 @@ class PostedTimesTest {
     int sources = 12;
     for (int i = 0; i < sources; i++) {
       String key = "k" + i;
-      long startNs = post(0, event("clock", "use", "now").unnumbered()).tagNs() + 500 * MS;
+      long startNs = nowNs() + 500 * MS;
       Post.OwnTimes times = new Post.OwnTimes(0, startNs - 1, false);
       Posted first = timed(new Posted(RULES), key, "lock", startNs + firstMs * MS, false);
       post(0, first.as(Post.Numbering.CLIENT, 1, 0, times));
@@ -300,6 +301,54 @@ class PostedTimesTest {
         .filteredOn(verdict -> verdict.message().equals("entered"))
         .hasSize(sources)
         .noneMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void aRefusedBacklogOfASilentSourceKeepsItsSilenceInDoubt() {
+    post(0, promise(nowNs(), false));
+    post(0, event("auth", "hold", "a").unnumbered());
+    run(45_000);
+    refuse(0, keylessCapture(Post.ABSENT).as(Post.Numbering.CLIENT, 1, 0, times(nowNs(), false)));
+    post(0, promise(nowNs(), true));
+    run(5000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusedEventMayBeAheadByItsOwnTimeOrItsTag(boolean hasOwnTime) {
+    long heldNs = nowNs() + 600 * MS;
+    Posted hold = timed(new Posted(RULES), "a", "hold", heldNs, false);
+    post(0, hold.as(Post.Numbering.CLIENT, 1, 0, times(Post.ABSENT, true)));
+    refuse(
+        0,
+        hasOwnTime
+            ? keylessCapture(Post.ABSENT).as(Post.Numbering.CLIENT, 1, 0, times(Post.ABSENT, true))
+            : keylessCapture(heldNs).unnumbered());
+    run(8000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  private long nowNs() {
+    return post(0, event("clock", "use", "now").unnumbered()).tagNs();
+  }
+
+  private static Posted keylessCapture(long tagNs) {
+    return new Posted(RULES).keyless("pay", "capture", tagNs);
+  }
+
+  private static Post.OwnTimes times(long promiseNs, boolean closes) {
+    return new Post.OwnTimes(0, promiseNs, closes, List.of("capture"));
+  }
+
+  private static Post promise(long promiseNs, boolean closes) {
+    Post.Part part =
+        new Post.Part("pay", Post.Numbering.CLIENT, 1, 0, times(promiseNs, closes), List.of());
+    return new Post(List.of(RULES.event("capture")), List.of(part), new byte[0], null);
   }
 
   private static Posted timed(Posted post, String key, String type, long timeNs, boolean isWrong) {

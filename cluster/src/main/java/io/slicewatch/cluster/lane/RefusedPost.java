@@ -68,6 +68,9 @@ final class RefusedPost {
   final long untilNs;
   long fromNs;
 
+  /** The gap that its source has open, which must not be found empty, or 0. */
+  final long openGapId;
+
   /** The source, if it should have sent other events before this post. */
   final @Nullable Source skipping;
 
@@ -94,14 +97,17 @@ final class RefusedPost {
     this.first = post.parts().getFirst().withoutLines();
     this.skipping = skipping;
     this.refusedNs = nowNs;
+    this.openGapId = known == null ? 0 : known.gapId;
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, 0));
     Post.OwnTimes own = first.ownTimes();
     long errorNs = own == null ? arrival.errorNs() : own.errorNs();
     long earliestNs = Math.max(1, own == null ? arrival.earliestNs() - errorNs : promisedNs + 1);
-    long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
+    long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
+    long latestNs = Math.max(earliestNs, (own == null ? arrival.readNs() : aheadNs) + errorNs);
     for (Post.Part part : post.parts()) {
       long lastNs = 0;
+      long taggedNs = 0;
       long[] laterNs = leastLaterTimes(part.lines());
       for (int i = 0; i < laterNs.length; i++) {
         Post.Line line = part.lines().get(i);
@@ -110,8 +116,9 @@ final class RefusedPost {
         }
         EventSchema schema = post.schemas().get(line.schema());
         long timeNs = Math.max(Math.max(line.timeNs(), line.tagNs() + 1), lastNs);
-        Span span = new Span(schema, 1, earliestNs, earliestNs, latestNs);
-        if (line.timeNs() > 0 && timeNs <= nowNs + Protocol.MAX_AHEAD_NS) {
+        taggedNs = Math.max(taggedNs, Math.min(line.tagNs(), aheadNs) + 1);
+        Span span = new Span(schema, 1, earliestNs, earliestNs, Math.max(latestNs, taggedNs));
+        if (line.timeNs() > 0 && timeNs <= aheadNs) {
           lastNs = own == null ? 0 : timeNs;
           long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
           span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);

@@ -55,7 +55,7 @@ final class RefusedPosts {
         .unsettled()
         .fromNsByType()
         .forEach((type, fromNs) ->
-            stretch(Posts.HOST, List.of(type), fromNs, nowNs + Protocol.MAX_AHEAD_NS));
+            stretch(gapOf(0, Posts.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
     noteUnsettled();
   }
 
@@ -73,7 +73,10 @@ final class RefusedPosts {
     RefusedPost refused =
         new RefusedPost(
             post, sourceOf(post), skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
-    if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
+    if (refused.openGapId != 0) {
+      // The source's next post may end that gap, and release what it held back.
+      log(refused);
+    } else if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }
     while (isFull()) {
@@ -82,9 +85,15 @@ final class RefusedPosts {
     noteUnsettled();
   }
 
-  /** A time that the events of a source with its own times are later than, unless they are late. */
+  /**
+   * A time that the events of a source with its own times are later than, unless they are late. The
+   * frontier has left a silent source behind, so it says nothing of that one's.
+   */
   private long promisedNs(Post post) {
     Source known = sourceOf(post);
+    if (known != null && known.hasOpenGap()) {
+      return known.sinceNs - 1;
+    }
     List<String> types = post.schemas().stream().map(EventSchema::name).toList();
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
@@ -200,11 +209,12 @@ final class RefusedPosts {
     long count = post.events.values().stream().mapToLong(Span::count).sum();
     if (count > Stretch.MOST_KEYED_DROPS) {
       post.types().forEach(type -> intake.noteUse(type, post.fromNs));
-      gaps.massLoss(source, List.copyOf(post.types()), count, post.fromNs, post.untilNs);
+      gaps.massLoss(
+          gapOf(post.openGapId, source, List.copyOf(post.types()), post.fromNs), count, post.untilNs);
       return;
     }
     if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
-      stretch(source, post.skippedTypes, post.fromNs, post.untilNs);
+      stretch(gapOf(post.openGapId, source, post.skippedTypes, post.fromNs), post.untilNs);
     }
     Set<String> keyless = new TreeSet<>();
     Span unplaced = null;
@@ -220,7 +230,7 @@ final class RefusedPosts {
       }
     }
     if (unplaced != null) {
-      stretch(source, List.copyOf(keyless), unplaced.fromNs(), unplaced.untilNs());
+      stretch(gapOf(post.openGapId, source, List.copyOf(keyless), unplaced.fromNs()), unplaced.untilNs());
     }
     keyedBySource.forEach(this::logKeys);
   }
@@ -247,8 +257,12 @@ final class RefusedPosts {
     }
   }
 
-  private void stretch(String source, List<String> types, long fromNs, long untilNs) {
-    types.forEach(type -> intake.noteUse(type, fromNs));
-    gaps.stretch(source, types, fromNs, untilNs, Gap.Reason.MALFORMED);
+  private static Gap gapOf(long openGapId, String source, List<String> types, long fromNs) {
+    return new Gap(openGapId, source, types, fromNs, Gap.Reason.MALFORMED);
+  }
+
+  private void stretch(Gap gap, long untilNs) {
+    gap.types().forEach(type -> intake.noteUse(type, gap.fromNs()));
+    gaps.stretch(gap, untilNs);
   }
 }

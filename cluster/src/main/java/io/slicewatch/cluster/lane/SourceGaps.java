@@ -183,7 +183,7 @@ final class SourceGaps {
   }
 
   /** Takes a gap that has for its ID its source's open gap, or 0. */
-  private void stretch(Gap told, long untilNs) {
+  void stretch(Gap told, long untilNs) {
     if (isOneOfMany()) {
       pool.add(told, untilNs, 0);
     } else {
@@ -222,8 +222,8 @@ final class SourceGaps {
   }
 
   /** Records the events of one refused post that has too many for their keys to be logged. */
-  void massLoss(String source, List<String> types, long count, long fromNs, long untilNs) {
-    pool.add(new Gap(0, source, types, fromNs, Gap.Reason.MALFORMED), untilNs, count);
+  void massLoss(Gap told, long count, long untilNs) {
+    pool.add(told, untilNs, count);
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */

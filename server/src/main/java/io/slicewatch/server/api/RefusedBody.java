@@ -51,6 +51,9 @@ final class RefusedBody implements PostLines {
   private static final Pattern ESCAPE = Pattern.compile("\\\\{1,7}+(?:u(\\p{XDigit}{4})|([/\"]))");
   private static final int MAX_SOURCES = 1000;
 
+  /** Stands for a tag that could not be read, and so may be as far ahead as any. */
+  private static final long ANY_TAG = Long.MAX_VALUE - 1;
+
   private final Declarations declared;
   private final @Nullable String source;
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
@@ -85,8 +88,7 @@ final class RefusedBody implements PostLines {
 
   /** Adds any number of events of these types, of which nothing else is known. */
   RefusedBody unread(Collection<EventSchema> types) {
-    Set<String> names = new HashSet<>();
-    types.stream().filter(type -> names.add(type.name())).forEach(this::addKeyless);
+    addKeyless(types, ANY_TAG);
     return this;
   }
 
@@ -116,18 +118,18 @@ final class RefusedBody implements PostLines {
           readPiece(text.substring(start, end).replaceAll("[\\r\\n]", " "));
         } else if (token == JsonToken.VALUE_STRING) {
           // An event that was encoded twice.
-          unread(typesNamedIn(json.getString()));
+          skim(json.getString());
         }
       }
     } catch (JacksonException notJson) {
-      unread(typesNamedIn(utf8(text.substring(end))));
+      skim(utf8(text.substring(end)));
     }
   }
 
   private void readPiece(String piece) {
     // A line that rehearses a drop is read for its keys alone.
     if (!decode(piece) && !decode(piece.replaceFirst("\\{", "{\"lost\":true,"))) {
-      unread(typesNamedIn(utf8(piece)));
+      skim(utf8(piece));
     }
   }
 
@@ -160,9 +162,14 @@ final class RefusedBody implements PostLines {
     return true;
   }
 
-  /** A type's name counts anywhere in the text, unless each object plainly has its "event". */
-  private List<EventSchema> typesNamedIn(String escaped) {
+  /** Adds events of the types that a text names, which a tag in it may have moved ahead. */
+  private void skim(String escaped) {
     String text = ESCAPE.matcher(escaped).replaceAll(RefusedBody::unescape);
+    addKeyless(typesNamedIn(text), text.contains("after") ? ANY_TAG : Post.ABSENT);
+  }
+
+  /** A type's name counts anywhere in the text, unless each object plainly has its "event". */
+  private List<EventSchema> typesNamedIn(String text) {
     List<String> named = EVENT.matcher(text).results().map(match -> match.group(1)).toList();
     boolean isPlain = named.size() >= Math.max(1, text.chars().filter(c -> c == '{').count());
     Predicate<String> occurs = isPlain ? Set.copyOf(named)::contains : text::contains;
@@ -194,8 +201,13 @@ final class RefusedBody implements PostLines {
     return new String(bytes.getBytes(ISO_8859_1), UTF_8);
   }
 
-  private void addKeyless(EventSchema type) {
-    add("", new Post.Line(size++, indexOf(type), Post.ABSENT, Post.ABSENT, true, -1, -1, 0));
+  private void addKeyless(Collection<EventSchema> types, long tagNs) {
+    Set<String> names = new HashSet<>();
+    for (EventSchema type : types) {
+      if (names.add(type.name())) {
+        add("", new Post.Line(size++, indexOf(type), Post.ABSENT, tagNs, true, -1, -1, 0));
+      }
+    }
   }
 
   private int indexOf(EventSchema schema) {
