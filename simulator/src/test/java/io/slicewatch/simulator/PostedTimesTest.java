@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -378,6 +379,35 @@ class PostedTimesTest {
     run(6000);
 
     assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  @Test
+  void aSlowPostAtTheEndOfADelayedGapIsNotLate() {
+    post(0, event("auth", "hold", "first").event("auth", "capture", "first").unnumbered());
+    bystander().pause();
+    run(6000);
+    cluster.hosts().forEach(Host::resume);
+    post(0, event("auth", "hold", "second").event("auth", "capture", "second").unnumbered());
+    run(2000);
+    long endNs = gaps().mapToLong(Verdict.Gap::untilNs).max().orElseThrow();
+    while (nowNs() < endNs - 650 * MS) {
+      run(20);
+    }
+    Host node = bystander();
+    long arrivedNs = node.monotonicNs();
+    node.pause();
+    run(750);
+    node.resume();
+    Post hold = event("auth", "hold", "a").unnumbered();
+    submit(node, new PostDesk.Submit(hold, false, false, arrivedNs, node.monotonicNs()));
+    run(8000);
+
+    assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
+    assertThat(verdicts()).anyMatch(verdict -> verdict.startsWith("a "));
+  }
+
+  private Stream<Verdict.Gap> gaps() {
+    return subscriber.verdicts().stream().flatMap(verdict -> verdict.gaps().stream());
   }
 
   @Test

@@ -422,16 +422,16 @@ public final class PostDesk implements Actor {
       context.send(post.caller, new Reread(answer.id(), answer.stale().change()));
       return;
     }
+    if (answer.busy() != null || context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
+      // Its client may have to keep later events back, and those may be for any lane.
+      turnAway(post);
+    }
     Post.Taken taken = answer.taken();
     if (taken == null) {
       context.send(post.caller, answer.answer());
       return;
     }
     giveBack(post.forward.post(), taken);
-    if (context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
-      // Its client may have had to keep later events back until now.
-      turnAway(post);
-    }
     long waitNs = Math.min(taken.answerAtNs() - clock.nowNs(), 2 * Protocol.MAX_AHEAD_NS);
     if (waitNs <= 0) {
       context.send(post.caller, taken);

@@ -280,8 +280,11 @@ final class PostWatch {
     long doneNs =
         heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
     Map<String, Long> limits = new HashMap<>();
-    types.forEach(
-        type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
+    for (String type : types) {
+      // A gap's last second is only for tags. Posts that arrive in it are waited for as usual.
+      long coveredNs = gapEndNs(type) - Protocol.MAX_AHEAD_NS;
+      limits.put(type, Math.max(coveredNs, awaitsRetries(type) ? 0 : doneNs));
+    }
     return next.holding(limits, draft.state().frontier());
   }
 

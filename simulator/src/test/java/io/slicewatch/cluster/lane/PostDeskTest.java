@@ -77,6 +77,18 @@ class PostDeskTest {
     assertThat(answers).containsExactly(BUSY);
   }
 
+  @Test
+  void andEveryLaneIsToldThatAPostWasTurnedAway() {
+    answer(BUSY);
+    answer(BUSY);
+    operator.ask(PostDesk.address(node), new PostDesk.Ask(), answers::add);
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(answers.getLast())
+        .isInstanceOfSatisfying(
+            PostDesk.Report.class, report -> assertThat(report.turnedAwayNs()).isPositive());
+  }
+
   private void answer(LaneMessage answer) {
     operator.ask(
         PostDesk.address(node), PostDesk.Return.of(copies.getFirst().id(), answer), _ -> {});
