@@ -233,7 +233,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -334,6 +334,30 @@ class PostedTimesTest {
     assertThat(verdicts()).contains("a inconclusive");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterRefusalOfTheSameSourceWithdrawsNothing(boolean isFromTheFuture) {
+    long startNs = nowNs() + 100 * MS;
+    List<String> types = List.of("lock", "unlock", "enter");
+    Post.OwnTimes times = new Post.OwnTimes(0, startNs + 10 * MS, false, types);
+    Posted first = timed(new Posted(RULES), "a", "lock", startNs - MS, false);
+    post(0, timed(first, "a", "enter", startNs, false).as(Post.Numbering.CLIENT, 1, 0, times));
+    run(750);
+    long unlockedNs = startNs + (isFromTheFuture ? 3_600_000 : 20) * MS;
+    Post unlock =
+        timed(new Posted(RULES), "a", "unlock", unlockedNs, !isFromTheFuture)
+            .as(Post.Numbering.CLIENT, 1, 2, times);
+    if (isFromTheFuture) {
+      assertThat(post(0, unlock).refused()).hasSize(1);
+    } else {
+      refuse(0, unlock);
+    }
+    run(40_000);
+
+    assertThat(violations()).containsExactly("a entered");
+    assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
+  }
+
   private long nowNs() {
     return post(0, event("clock", "use", "now").unnumbered()).tagNs();
   }

@@ -138,7 +138,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(event.errorNs(), event.errorNs(), Tags.NONE);
+    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
     route(
         declarations(source).plans[event.schemaIndex()],
         EventBlock.LATE,

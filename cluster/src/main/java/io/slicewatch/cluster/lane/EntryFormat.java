@@ -14,6 +14,7 @@ import java.util.TreeMap;
 final class EntryFormat {
   private static final int VERSION = 4;
   private static final int FIRST_WITH_BOUNDS = 3;
+  private static final int FIRST_WITH_TWO_BOUNDS = 4;
   private static final int EVENTS = 1;
   private static final int REFUSED = 2;
   private static final int NOTE = 3;
@@ -65,7 +66,8 @@ final class EntryFormat {
       out.writeByte(event.wasEvent() ? 1 : 0);
       out.writeLong(event.placeNs());
       out.writeLong(event.originalNs());
-      out.writeVarint(event.errorNs());
+      out.writeVarint(event.earlyNs());
+      out.writeVarint(event.lateNs());
       out.writeVarint(event.schemaIndex());
       out.writeBytes(event.keys());
     }
@@ -140,14 +142,14 @@ final class EntryFormat {
   }
 
   private static RefusedEvent readRefused(ByteReader in, int version) {
+    long sequence = in.readVarint();
+    boolean wasEvent = in.readByte() != 0;
+    long placeNs = in.readLong();
+    long originalNs = in.readLong();
+    long earlyNs = version < FIRST_WITH_BOUNDS ? 0 : in.readVarint();
+    long lateNs = version < FIRST_WITH_TWO_BOUNDS ? earlyNs : in.readVarint();
     return new RefusedEvent(
-        in.readVarint(),
-        in.readByte() != 0,
-        in.readLong(),
-        in.readLong(),
-        version < FIRST_WITH_BOUNDS ? 0 : in.readVarint(),
-        in.readCount(),
-        in.readBytes());
+        sequence, wasEvent, placeNs, originalNs, earlyNs, lateNs, in.readCount(), in.readBytes());
   }
 
   private static LaneFrontier readFrontier(ByteReader in) {

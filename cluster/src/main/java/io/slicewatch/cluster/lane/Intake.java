@@ -323,14 +323,14 @@ final class Intake {
       // An emitter's time from the future says nothing, so that event counts as happening on
       // arrival.
       long timeNs = reason == DropReason.LATE ? cursor.timeNs() : nowNs;
-      logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, refusals);
+      logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, errorNs, refusals);
       return;
     }
     // Rules doubt what comes after a drop's place, so that is the earliest that it may have had.
     if (errorNs + when.untilNs - when.fromNs > Protocol.MAX_ERROR_NS) {
       stretchOfRecord(source, when.fromNs - errorNs, when.untilNs + errorNs);
     }
-    logRefused(source, reason, when.fromNs, errorNs + when.untilNs - when.fromNs, refusals);
+    logRefused(source, reason, when.fromNs, errorNs, errorNs + when.untilNs - when.fromNs, refusals);
   }
 
   /** An emitter that drops an event for its own time gives it the earliest that it can have had. */
@@ -339,7 +339,7 @@ final class Intake {
       stretchOfRecord(source, earliestNs, nowNs);
     }
     long originalNs = Math.max(source.lastNs, earliestNs);
-    logRefused(source, DropReason.FUTURE, originalNs, nowNs - earliestNs, refusals);
+    logRefused(source, DropReason.FUTURE, originalNs, originalNs - earliestNs, nowNs - earliestNs, refusals);
   }
 
   /** Keys go only with a bound, so a record whose time is less certain is a gap for its type. */
@@ -349,7 +349,7 @@ final class Intake {
   }
 
   private void logRefused(
-      Source source, DropReason reason, long originalNs, long errorNs, Refusals refusals) {
+      Source source, DropReason reason, long originalNs, long earlyNs, long lateNs, Refusals refusals) {
     int schema = cursor.schemaIndex();
     long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
     long sequence = source.nextSequence;
@@ -360,7 +360,7 @@ final class Intake {
     long placeNs = Math.max(openNs, originalNs);
     draft.refused(
         source.ref(),
-        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, errorNs, schema, keys));
+        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, earlyNs, lateNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }

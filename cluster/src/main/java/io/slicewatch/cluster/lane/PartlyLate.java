@@ -47,6 +47,7 @@ final class PartlyLate {
               event.untilNs + 1,
               event.untilNs - errorNs,
               errorNs,
+              errorNs,
               event.schema,
               event.keys));
     }

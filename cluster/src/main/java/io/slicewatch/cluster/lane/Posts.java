@@ -80,7 +80,10 @@ final class Posts {
     if (answer == null) {
       return accept(post, mayBeLate, nowNs);
     }
-    if (!(answer instanceof Post.Busy) && nowNs <= horizonNs) {
+    Source holding = holderOf(post);
+    // The horizon may be waiting for this very source, so its promise stands for the post's time.
+    long dueNs = holding == null ? nowNs : Math.min(nowNs, holding.promiseNs + 1);
+    if (!(answer instanceof Post.Busy) && dueNs <= horizonNs) {
       boolean skips =
           answer instanceof Post.Conflict conflict
               && conflict.cause() == Post.Conflict.Cause.OUT_OF_SEQUENCE;
@@ -98,6 +101,9 @@ final class Posts {
       }
       return answer;
     }
+    if (holding != null && !(answer instanceof Post.Busy)) {
+      watch.heldBack(holding);
+    }
     if (post.arrival() != null) {
       postWatch.expect(awaited(post, newTypes(post)));
       postWatch.keptOut(nowNs);
@@ -106,6 +112,13 @@ final class Posts {
       }
     }
     return answer instanceof Post.Busy ? answer : backpressure();
+  }
+
+  /** A post's source, if rules are waiting for its own times. */
+  private @Nullable Source holderOf(Post post) {
+    Post.Part first = post.parts().getFirst();
+    Source known = first.ownTimes() == null ? null : find(first);
+    return known != null && known.phase == Note.Phase.WATCHED ? known : null;
   }
 
   /**

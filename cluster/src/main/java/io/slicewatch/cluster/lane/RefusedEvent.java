@@ -6,7 +6,8 @@ package io.slicewatch.cluster.lane;
  * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
  * @param placeNs its place in time, after its type's frontier
  * @param originalNs when it happened, which is no later
- * @param errorNs how much earlier or later than that it may truly have happened
+ * @param earlyNs how much earlier than that it may truly have happened
+ * @param lateNs and how much later
  * @param keys the values of its keys
  */
 public record RefusedEvent(
@@ -14,6 +15,7 @@ public record RefusedEvent(
     boolean wasEvent,
     long placeNs,
     long originalNs,
-    long errorNs,
+    long earlyNs,
+    long lateNs,
     int schemaIndex,
     byte[] keys) {}

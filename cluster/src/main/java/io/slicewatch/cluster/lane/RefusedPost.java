@@ -56,9 +56,13 @@ final class RefusedPost {
           : new Span(schema, count, nextNs - 1, Math.min(fromNs, nextNs - 1), untilNs);
     }
 
-    /** They are logged as another source's, so they must race with their own source's at a tie. */
-    long errorNs() {
-      return Math.max(timeNs - fromNs, untilNs - timeNs) + 1;
+    long earlyNs() {
+      return timeNs - fromNs;
+    }
+
+    /** They are logged as another source's, so at a tie they may belong after their own source's. */
+    long lateNs() {
+      return untilNs - timeNs + 1;
     }
   }
 

@@ -222,7 +222,7 @@ final class RefusedPosts {
     for (Map.Entry<Event, Span> entry : post.events.entrySet()) {
       Event event = entry.getKey();
       Span span = entry.getValue();
-      if (event.keys() == null || span.errorNs() > Protocol.MAX_ERROR_NS) {
+      if (event.keys() == null || Math.max(span.earlyNs(), span.lateNs()) > Protocol.MAX_ERROR_NS) {
         keyless.add(event.type());
         unplaced = unplaced == null ? span : unplaced.with(span);
       } else {
@@ -252,7 +252,7 @@ final class RefusedPosts {
         draft.refused(
             LaneSource.PASSING,
             new RefusedEvent(
-                sequence++, true, placeNs, span.timeNs(), span.errorNs(), schema, keys));
+                sequence++, true, placeNs, span.timeNs(), span.earlyNs(), span.lateNs(), schema, keys));
       }
     }
   }

@@ -140,7 +140,8 @@ class OwnTimesTest {
 
     assertThat(rig.timesNs).containsExactly(startNs + 100 * MS, startNs + 200 * MS);
     assertThat(rig.refusals.getFirst().originalNs()).isEqualTo(startNs + 100 * MS);
-    assertThat(rig.refusals.getFirst().errorNs()).isEqualTo(100 * MS);
+    assertThat(rig.refusals.getFirst().earlyNs()).isZero();
+    assertThat(rig.refusals.getFirst().lateNs()).isEqualTo(100 * MS);
     assertThat(rig.notices).isEmpty();
   }
 
@@ -263,6 +264,25 @@ class OwnTimesTest {
   }
 
   @Test
+  void aSourceWhoseWrongPostMeetsBackpressureIsNotSilent() {
+    promise(rig.nowNs(), false);
+    rig.freeBytes = 0;
+    rig.run(1000);
+    promise(rig.nowNs(), false);
+    Post wrong =
+        new Posted(RULES)
+            .line("shop", "tick", "wrong", rig.nowNs(), Post.ABSENT, true)
+            .as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, rig.nowNs(), false));
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 500) {
+      rig.tell(new PostDesk.Forward(0, wrong, true, Integer.MAX_VALUE));
+      rig.run(500);
+    }
+
+    assertThat(rig.answers().getLast()).isInstanceOf(Post.Busy.class);
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
   void aSourceOfAllTypesIsAwaitedForATypeThatIsDeclaredWhileItStalls() {
     list(null, "tick");
     rig.run(1000);
@@ -317,7 +337,7 @@ class OwnTimesTest {
 
     assertThat(rig.transcript).containsExactly("a", "refused a");
     RefusedEvent news = rig.refusals.getFirst();
-    assertThat(news.originalNs() - news.errorNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
+    assertThat(news.originalNs() - news.earlyNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
     assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
   }
 
