@@ -52,10 +52,10 @@ public final class Posted {
 
   /** The same, with a causal tag. */
   public Posted keyless(String source, String type, long tagNs) {
-    List<Post.Line> lines = event(source, type, "unread").linesBySource.getOrDefault(source, List.of());
+    List<Post.Line> lines =
+        event(source, type, "unread").linesBySource.getOrDefault(source, List.of());
     Post.Line line = lines.removeLast();
-    lines.add(
-        new Post.Line(line.number(), line.schema(), Post.ABSENT, tagNs, true, -1, -1, 0));
+    lines.add(new Post.Line(line.number(), line.schema(), Post.ABSENT, tagNs, true, -1, -1, 0));
     return this;
   }
 

@@ -330,7 +330,8 @@ final class Intake {
     if (errorNs + when.untilNs - when.fromNs > Protocol.MAX_ERROR_NS) {
       stretchOfRecord(source, when.fromNs - errorNs, when.untilNs + errorNs);
     }
-    logRefused(source, reason, when.fromNs, errorNs, errorNs + when.untilNs - when.fromNs, refusals);
+    logRefused(
+        source, reason, when.fromNs, errorNs, errorNs + when.untilNs - when.fromNs, refusals);
   }
 
   /** An emitter that drops an event for its own time gives it the earliest that it can have had. */
@@ -339,7 +340,13 @@ final class Intake {
       stretchOfRecord(source, earliestNs, nowNs);
     }
     long originalNs = Math.max(source.lastNs, earliestNs);
-    logRefused(source, DropReason.FUTURE, originalNs, originalNs - earliestNs, nowNs - earliestNs, refusals);
+    logRefused(
+        source,
+        DropReason.FUTURE,
+        originalNs,
+        originalNs - earliestNs,
+        nowNs - earliestNs,
+        refusals);
   }
 
   /** Keys go only with a bound, so a record whose time is less certain is a gap for its type. */
@@ -349,7 +356,12 @@ final class Intake {
   }
 
   private void logRefused(
-      Source source, DropReason reason, long originalNs, long earlyNs, long lateNs, Refusals refusals) {
+      Source source,
+      DropReason reason,
+      long originalNs,
+      long earlyNs,
+      long lateNs,
+      Refusals refusals) {
     int schema = cursor.schemaIndex();
     long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
     long sequence = source.nextSequence;

@@ -60,7 +60,9 @@ final class RefusedPost {
       return timeNs - fromNs;
     }
 
-    /** They are logged as another source's, so at a tie they may belong after their own source's. */
+    /**
+     * They are logged as another source's, so at a tie they may belong after their own source's.
+     */
     long lateNs() {
       return untilNs - timeNs + 1;
     }

@@ -72,7 +72,13 @@ final class RefusedPosts {
     }
     RefusedPost refused =
         new RefusedPost(
-            post, sourceOf(post), skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
+            post,
+            sourceOf(post),
+            skipping,
+            List.copyOf(skipped),
+            promisedNs(post),
+            draft.lostNs(),
+            nowNs);
     if (refused.openGapId != 0) {
       // The source's next post may end that gap, and release what it held back.
       log(refused);
@@ -210,7 +216,9 @@ final class RefusedPosts {
     if (count > Stretch.MOST_KEYED_DROPS) {
       post.types().forEach(type -> intake.noteUse(type, post.fromNs));
       gaps.massLoss(
-          gapOf(post.openGapId, source, List.copyOf(post.types()), post.fromNs), count, post.untilNs);
+          gapOf(post.openGapId, source, List.copyOf(post.types()), post.fromNs),
+          count,
+          post.untilNs);
       return;
     }
     if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
@@ -230,7 +238,9 @@ final class RefusedPosts {
       }
     }
     if (unplaced != null) {
-      stretch(gapOf(post.openGapId, source, List.copyOf(keyless), unplaced.fromNs()), unplaced.untilNs());
+      stretch(
+          gapOf(post.openGapId, source, List.copyOf(keyless), unplaced.fromNs()),
+          unplaced.untilNs());
     }
     keyedBySource.forEach(this::logKeys);
   }
@@ -252,7 +262,14 @@ final class RefusedPosts {
         draft.refused(
             LaneSource.PASSING,
             new RefusedEvent(
-                sequence++, true, placeNs, span.timeNs(), span.earlyNs(), span.lateNs(), schema, keys));
+                sequence++,
+                true,
+                placeNs,
+                span.timeNs(),
+                span.earlyNs(),
+                span.lateNs(),
+                schema,
+                keys));
       }
     }
   }
