@@ -169,10 +169,6 @@ public final class Emitter implements AutoCloseable {
         totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
-  boolean hasOwnTimes() {
-    return ownTimes;
-  }
-
   Session session() {
     return session;
   }

@@ -6,6 +6,7 @@ import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A source as it was described, from which each of its incarnations is made. */
 record SourcePlan(
@@ -31,12 +32,19 @@ record SourcePlan(
   }
 
   Emitter open() {
+    return open(null);
+  }
+
+  private Emitter open(@Nullable Session bridge) {
     SourceInfo info = describe();
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
     Session session = sender.open(info, layout, sharesConnection, ownErrorNs);
+    if (bridge != null) {
+      session.accompany(bridge);
+    }
     StrayEvents strays =
         new StrayEvents(
-            sender.platform(), session.clock()::ownFloorNs, type -> forStrays(type).open());
+            sender.platform(), session, ownTimes, type -> forStrays(type).open(ownTimes ? session : null));
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
     Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
     if (atExit == AtExit.HOOK) {

@@ -1,17 +1,21 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.sender.Session;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the events that an emitter cannot take at all, because it did not declare their type or
  * is closed. Each becomes a drop, and so a gap, of a second source with the same name that declares
  * just that type. This is a mistake's path, which may lock and allocate.
+ *
+ * <p>A bridge that is behind keeps rules waiting only in its own lane, and only until it goes on. So
+ * its second sources use that lane, and it gives way to those of their first drops that are late.
  */
 final class StrayEvents {
   private static final int MOST_TYPES = 256;
@@ -21,23 +25,38 @@ final class StrayEvents {
 
   private static final long PROMISE_EVERY_NS = 100_000_000;
 
+  /** A bridge gives way for no longer than this after it has opened a second source. */
+  private static final long MOST_GIVING_WAY_NS = 2_000_000_000;
+
   private final Platform platform;
-  private final LongSupplier promisedNs;
+  private final Session session;
+  private final boolean ownTimes;
   private final Function<EventType, Emitter> opener;
   private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
   private final AtomicLong count = new AtomicLong();
   private volatile boolean closed;
+  private volatile long openedNs;
+  private volatile boolean awaitsLateOnes;
+  private boolean hasNewLateOnes;
 
-  StrayEvents(Platform platform, LongSupplier promisedNs, Function<EventType, Emitter> opener) {
+  StrayEvents(Platform platform, Session session, boolean ownTimes, Function<EventType, Emitter> opener) {
     this.platform = platform;
-    this.promisedNs = promisedNs;
+    this.session = session;
+    this.ownTimes = ownTimes;
     this.opener = opener;
+    session.giveWayWhile(() -> awaitsLateOnes && hasJustOpened());
   }
 
   synchronized void report(Event event) {
     count.incrementAndGet();
     EventType type = event.values.type();
     Emitter source = sources.get(type);
+    if (source == null && sources.size() < MOST_TYPES) {
+      openedNs = platform.monotonicNs();
+    }
+    if (ownTimes && !closed && hasJustOpened() && mayBeLate(event, source)) {
+      giveWay();
+    }
     if (source != null ? source.recorder().dropStray(event) : sources.size() >= MOST_TYPES) {
       return;
     }
@@ -47,7 +66,7 @@ final class StrayEvents {
       opened.recorder().dropStray(event);
       if (closed) {
         platform.execute(() -> platform.schedule(LINGER_NS, () -> closeQuietly(opened)));
-      } else if (opened.hasOwnTimes()) {
+      } else if (ownTimes) {
         platform.execute(() -> passPromisesOn(opened));
       }
     } catch (RuntimeException noSpool) {
@@ -55,12 +74,36 @@ final class StrayEvents {
     }
   }
 
+  private boolean hasJustOpened() {
+    return platform.monotonicNs() - openedNs < MOST_GIVING_WAY_NS;
+  }
+
+  private static boolean mayBeLate(Event event, @Nullable Emitter source) {
+    return source == null || !source.isWatched() || event.ownNs <= source.connected().join();
+  }
+
+  private void giveWay() {
+    hasNewLateOnes = true;
+    if (!awaitsLateOnes) {
+      awaitsLateOnes = true;
+      platform.execute(this::sendLateOnes);
+    }
+  }
+
+  /** The lock makes sure that every drop which was given way to is written by now. */
+  private synchronized void sendLateOnes() {
+    awaitsLateOnes = hasNewLateOnes;
+    hasNewLateOnes = false;
+    CompletableFuture<?> unused =
+        awaitsLateOnes ? flush().thenRun(() -> platform.execute(this::sendLateOnes)) : session.flush();
+  }
+
   /**
    * A bridge is likely to relay the type again, so rules wait for it as if it had declared that.
    */
   private void passPromisesOn(Emitter source) {
     if (!closed) {
-      source.promise(promisedNs.getAsLong());
+      source.promise(session.clock().ownFloorNs());
       platform.schedule(PROMISE_EVERY_NS, () -> passPromisesOn(source));
     }
   }

@@ -10,8 +10,14 @@ import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.simulator.cluster.Operator;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bridge that is 6 s behind relays a timely capture, whose type it did not declare. */
 class LaggingBridgeTest extends ClusterScenario {
@@ -31,11 +37,14 @@ class LaggingBridgeTest extends ClusterScenario {
     return bridge;
   }
 
-  private void relayOne() {
+  private void relayOne(int pauseMs) {
     Emitter bridge = startBridge();
     long heldNs = bridge.clusterTimeNs();
     world.runFor(Duration.ofSeconds(6));
     bridge.event(HOLD).at(heldNs).set("id", "a").emit();
+    if (pauseMs > 0) {
+      run(pauseMs);
+    }
     bridge.event(CAPTURE).at(heldNs + 1_000_000_000).set("id", "a").emit();
     CompletableFuture<?> closed = bridge.closeAsync();
     world.runFor(Duration.ofSeconds(20));
@@ -46,9 +55,11 @@ class LaggingBridgeTest extends ClusterScenario {
     super(Shape.PLAIN, RULES);
   }
 
-  @Test
-  void noViolationStands() {
-    relayOne();
+  /** Until the capture comes, nothing tells this run from one that has none. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 1000, 3000})
+  void noViolationStands(int pauseMs) {
+    relayOne(pauseMs);
     List<Verdict> all = subscriber.verdicts();
     assertThat(all).isNotEmpty();
     assertThat(subscriber.violations())
@@ -75,9 +86,42 @@ class LaggingBridgeTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("L28")
   void noViolationIsReportedAtAll() {
-    relayOne();
+    relayOne(0);
+    assertThat(subscriber.violations()).isEmpty();
+  }
+
+  @Test
+  void aBacklogGivesOnlyItsTrueViolation() {
+    Emitter bridge = startBridge();
+    long startNs = bridge.clusterTimeNs();
+    run(12_000);
+    for (int i = 0; i < 100; i++) {
+      long timeNs = startNs + i * 100_000_000L;
+      bridge.event(HOLD).at(timeNs).set("id", "h" + i).emit();
+      if (i != 50) {
+        bridge.event(CAPTURE).at(timeNs + 1_000_000).set("id", "h" + i).emit();
+      }
+      bridge.promise(timeNs + 1_000_000);
+      run(7);
+    }
+    bridge.promise(bridge.clusterTimeNs() + 900_000_000);
+    CompletableFuture<?> unused = bridge.closeAsync();
+    run(20_000);
+
+    assertThat(subscriber.violations()).extracting(one -> one.binding().get("id")).containsExactly("h50");
+    assertThat(subscriber.verdicts()).allMatch(one -> one.withdraws() == null);
+  }
+
+  /** That rule has gone on, and an event has one place for all rules. */
+  @Test
+  @KnownBug("L28")
+  void noViolationIsReportedThoughAnotherRuleUsesOnlyTheUndeclaredType() {
+    String more = RULES + "rule once per id { expect capture at most once in any 3s }";
+    assertThat(new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))
+        .get().isInstanceOf(Reply.Applied.class);
+    run(3000);
+    relayOne(0);
     assertThat(subscriber.violations()).isEmpty();
   }
 }

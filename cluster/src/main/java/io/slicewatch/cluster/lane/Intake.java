@@ -56,6 +56,7 @@ final class Intake {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
+  private final RuleFrontiers ruleFrontiers;
   private final PartlyLate partlyLate;
   private final EventCursor cursor = new EventCursor();
   private byte[] scratch = new byte[0];
@@ -79,10 +80,11 @@ final class Intake {
   private long unsureFromNs = Long.MAX_VALUE;
   private long unsureUntilNs;
 
-  Intake(Draft draft, Watch watch, SourceGaps gaps) {
+  Intake(Draft draft, Watch watch, SourceGaps gaps, RuleFrontiers ruleFrontiers) {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    this.ruleFrontiers = ruleFrontiers;
     this.partlyLate = new PartlyLate(draft);
   }
 
@@ -351,7 +353,13 @@ final class Intake {
   private void logRefused(
       Source source, DropReason reason, long originalNs, long errorNs, Refusals refusals) {
     int schema = cursor.schemaIndex();
-    long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
+    String type = source.declarations.names.get(schema);
+    LaneFrontier frontier = draft.state().frontier();
+    // The rules that would have waited for it may be waiting for the bridge's other types.
+    long openNs =
+        reason == DropReason.LATE && isBridgesStray(source)
+            ? ruleFrontiers.placeOf(type, originalNs, frontier)
+            : frontier.ofType(type) + 1;
     long sequence = source.nextSequence;
     boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
     noteUse(source.declarations, schema, originalNs);
@@ -364,6 +372,14 @@ final class Intake {
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }
+  }
+
+  /** Whether the cursor's record may stand for an event of a type that its bridge did not declare. */
+  private boolean isBridgesStray(Source source) {
+    return source.ref() != LaneSource.PASSING
+        && source.info.ownTimes()
+        && cursor.kind() == EventCursor.Kind.LOST
+        && cursor.reason() == DropReason.MALFORMED;
   }
 
   /**

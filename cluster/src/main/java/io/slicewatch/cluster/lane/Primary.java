@@ -57,6 +57,7 @@ final class Primary implements ClientListener {
   private final Majority majority;
   private final Watch watch;
   private final Registry registry;
+  private final RuleFrontiers ruleFrontiers;
   private final Intake intake;
   private final Newcomers newcomers;
 
@@ -115,7 +116,8 @@ final class Primary implements ClientListener {
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
-    intake = new Intake(draft, watch, gaps);
+    ruleFrontiers = new RuleFrontiers(services.programs(), map);
+    intake = new Intake(draft, watch, gaps, ruleFrontiers);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
@@ -358,6 +360,7 @@ final class Primary implements ClientListener {
     }
     map = newer;
     misfits.follow(newer);
+    ruleFrontiers.follow(newer);
     admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);

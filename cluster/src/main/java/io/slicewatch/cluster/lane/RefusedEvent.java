@@ -4,7 +4,7 @@ package io.slicewatch.cluster.lane;
  * A record that came too late or too early to keep its time.
  *
  * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
- * @param placeNs its place in time, after its type's frontier
+ * @param placeNs its place in time, after the frontier of every rule that uses its type
  * @param originalNs when it happened, which is no later
  * @param errorNs how much earlier or later than that it may truly have happened
  * @param keys the values of its keys

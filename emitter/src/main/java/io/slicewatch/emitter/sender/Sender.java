@@ -221,6 +221,12 @@ public final class Sender {
       List<Reply.LaneAddress> older =
           open.stream().filter(l -> l.id() < session.rejectedBy()).toList();
       open = older.isEmpty() ? open : older;
+      Session companion = session.takeCompanion();
+      if (companion != null && sessions.contains(companion)) {
+        List<Reply.LaneAddress> same =
+            open.stream().filter(l -> l.id() == companion.spool().lane()).toList();
+        open = same.isEmpty() ? open : same;
+      }
       spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
     }
     session.connect();

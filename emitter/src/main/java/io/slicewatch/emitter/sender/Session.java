@@ -13,6 +13,7 @@ import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ public final class Session extends Party {
   private volatile @Nullable Long progressedNs;
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
+  private volatile BooleanSupplier givesWay = () -> false;
+  private volatile @Nullable Session companion;
 
   private @Nullable OtherVisit other;
   private long malformedNotices;
@@ -126,6 +129,23 @@ public final class Session extends Party {
 
   public boolean hasComplaint() {
     return complaint != null;
+  }
+
+  /** Sends no event and no promise while a condition holds, which the sender's thread tests. */
+  public void giveWayWhile(BooleanSupplier condition) {
+    givesWay = condition;
+  }
+
+  /** Has a source that is yet to start try another's lane first. */
+  public void accompany(Session first) {
+    companion = first;
+  }
+
+  /** Returns that other source, only once. */
+  @Nullable Session takeCompanion() {
+    Session first = companion;
+    companion = null;
+    return first;
   }
 
   /** Completes when everything emitted before this call is acknowledged. */
@@ -332,7 +352,7 @@ public final class Session extends Party {
   private void sendFrames(LaneConnection lane, boolean atLeastOne) {
     boolean owes = atLeastOne;
     owesFrame &= !atLeastOne;
-    while (!lane.isCongested() && (owes || canSend(lane))) {
+    while (!lane.isCongested() && (owes || canSend(lane)) && !givesWay.getAsBoolean()) {
       sendFrame(lane);
       owes = false;
     }
