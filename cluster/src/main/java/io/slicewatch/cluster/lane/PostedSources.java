@@ -106,6 +106,7 @@ final class PostedSources {
       source.promiseNs = draft.state().floorNs(source);
     }
     watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
+    gaps.noteArrears(source);
     return source;
   }
 

@@ -345,6 +345,35 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"promise", "event", "log"})
+  void aNewcomerThatIsBehindKeepsTheStartOfItsGapThroughAFailoverRightAfterItsFirstAnswer(String kind) {
+    long promiseNs = rig.nowNs();
+    rig.run(5000);
+    Posted first = new Posted(RULES);
+    if (kind.equals("event")) {
+      first.line("shop", "tick", "a", promiseNs, Post.ABSENT, false);
+    }
+    Post.OwnTimes times = new Post.OwnTimes(0, promiseNs, false);
+    rig.post(
+        switch (kind) {
+          case "promise" -> new Post(List.of(RULES.event("tick")), List.of(part(times, 0)), new byte[0], null);
+          case "event" -> first.as(Post.Numbering.CLIENT, 1, 0, times);
+          default -> relayed(first, 0, promiseNs, false);
+        });
+    while (rig.answers().isEmpty()) {
+      rig.run(1);
+    }
+    rig.failOver(100);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Opened.class,
+            opened -> assertThat(opened.gap().fromNs()).isBetween(promiseNs - MS, promiseNs + 1));
+  }
+
   @Test
   void aLogHasTheHostOfItsLatestAgent() {
     sendFromAgent("gone");
