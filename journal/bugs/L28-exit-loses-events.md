@@ -39,8 +39,20 @@ adopter, as a kill does. See [N52](N52-exit-hook.md), and N50 and N56, which thi
 A bridge's second source first closed after 1 s, since nobody made its promises. So *every* event of an undeclared type was late, and each gave a false violation that was then withdrawn. That source now stays open, and promises
 what the bridge does. `LaggingBridgeTest.laterCapturesAreWaitedFor` had 13 violations before. `StrayEventsTest`'s case demanded the close after 1 s, and now demands the promises and a close with the bridge.
 
-**Left.** The first events of a type that a lagging bridge never declared, for as long as it lags, can still give a violation that is then withdrawn. `LaggingBridgeTest` has a case for it that is expected to fail.
+**The first events of such a type** still gave a violation that was then withdrawn, even if the bridge relayed the hold and its capture in one instant. A late event was placed after its own type's frontier, which nothing had held.
+The rule was still waiting for the bridge's holds, and so passed the deadline before it reached that place.
 
-Part of this no design can mend. If the bridge relays the capture only after the hold's violation is due, the run is the same up to then as one with no capture, and a violation that an overdue source cannot change must come on time.
-A model that checked this agreed, and noted that the test is not that case: its two events come in one instant. That part could be mended, by placing a late event by each rule's progress, or by having the emitter
-declare the type before it promises past the event. Neither was tried.
+The lane now places such a drop as early as the rules that use its type allow (`RuleFrontiers`). That depends only on its log and the rules, so twins agree. The second source joins the bridge's lane, and the bridge sends nothing while one of
+its late drops is unanswered, for at most 2 s after a type's first. Other late events keep their places. `LaggingBridgeTest.noViolationIsReportedAtAll` failed before, as did the tester's script, and `aBacklogGivesOnlyItsTrueViolation` is new.
+
+| Weighed | Why not |
+|---|---|
+| A gap of every type, in the bridge's own spool | A type that no rule uses would put all the bridge's rules in doubt |
+| The type's frontier goes back | The scout has relied on it, and an accepted event withdraws nothing |
+| Each shard places the drop by its own progress | Twins would differ |
+
+**Left.** The violation is still reported and then withdrawn in these cases:
+
+- The bridge sent the hold before it relayed the capture, and the deadline had passed. No design can mend that. The run is the same up to then as one with no capture, and a violation that an overdue source cannot change must come on time. A model that checked this agreed.
+- Another rule uses the type, and has not been waiting. An event has one place for all rules. `LaggingBridgeTest` has a case for this that is expected to fail.
+- The drops are a mass loss, or come over 2 s after the first, or the bridge dies before they are sent. So too if its lane takes no new source, or a rule is being changed.

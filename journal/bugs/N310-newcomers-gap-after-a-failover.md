@@ -1,6 +1,6 @@
 # N310: after a failover, a newcomer's gap left out its first events
 
-State: partly fixed
+State: fixed
 
 **Found by** the simulator, in seed 93005097. It has not been tried on real processes.
 
@@ -11,8 +11,8 @@ That loss was not reported, and violations that those events would have averted 
 
 **Fix.** The lane logs that a watched source is behind its floor, and from when, and logs again when it has caught up (`SourceGaps.noteArrears`). A new primary starts from that time.
 
-**Test.** `LateNewcomersTest`, and the seed.
+The note is in the same entry as the source's first contact. For a source that posts it at first followed with the lane's next frontier, so a failover just after the first answer still lost it, and the gap began 4.4 s late.
+
+**Tests.** `LateNewcomersTest`, and the seed. For posts and relayed logs, `OwnTimesTest.aNewcomerThatIsBehindKeepsTheStartOfItsGapThroughAFailoverRightAfterItsFirstAnswer`.
 
 **Cost.** Two notes for each such source. They use a field of `Note.Standing` that was 0 for watched sources, so no format changes.
-
-**Left.** An emitter's note is written with its hello. That of a source which posts follows with the lane's next frontier, so a failover in between still loses it. No test covers sources that post.

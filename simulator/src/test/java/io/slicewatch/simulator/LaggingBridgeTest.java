@@ -113,6 +113,21 @@ class LaggingBridgeTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).allMatch(one -> one.withdraws() == null);
   }
 
+  @Test
+  void aBridgeThatIsFurtherBehindThanTheSourceWaitIsNotSilent() {
+    Emitter bridge = startBridge();
+    long heldNs = bridge.clusterTimeNs();
+    for (int second = 0; second < 40; second++) {
+      bridge.promise(bridge.clusterTimeNs() - 40_000_000_000L);
+      run(1000);
+    }
+    bridge.event(HOLD).at(heldNs).set("id", "a").emit();
+    CompletableFuture<?> unused = bridge.closeAsync();
+    run(5000);
+
+    assertThat(subscriber.verdicts()).hasSize(1).allMatch(Verdict::isViolation);
+  }
+
   /** That rule has gone on, and an event has one place for all rules. */
   @Test
   @KnownBug("L28")

@@ -121,6 +121,9 @@ final class Intake {
       long promiseNs =
           source.lifts == null ? frame.promiseNs() : Math.min(frame.promiseNs(), nowNs);
       watch.promised(source, promiseNs - source.unstatedErrorNs, nowNs);
+      if (source.info.ownTimes()) {
+        watch.stated(source, promiseNs);
+      }
     }
   }
 

@@ -201,6 +201,7 @@ final class PostedSources {
             ? Math.max(own.promiseNs(), source.lastNs - 1)
             : own.promiseNs() - own.errorNs();
     watch.promised(source, promiseNs, nowNs);
+    watch.stated(source, own.promiseNs());
     if (source.promiseNs > source.postedPromiseNs) {
       draft.note(new Note.Promised(source.ref(), source.promiseNs));
     }

@@ -110,6 +110,20 @@ final class Watch {
     }
   }
 
+  /**
+   * Takes a promise as a source with its own times put it. One that rises is a sign of life, even
+   * while it is short of what the lane has taken for granted, or of a promise from before a restart.
+   * A fall that a clock's error explains is ignored, so that a stuck promise cannot seem to move.
+   */
+  void stated(Source source, long promiseNs) {
+    if (promiseNs > source.statedNs) {
+      source.statedNs = promiseNs;
+      heard(source);
+    } else if (promiseNs > 0 && promiseNs < source.statedNs - Protocol.MAX_ERROR_NS) {
+      source.statedNs = promiseNs;
+    }
+  }
+
   /** The lane will not take a source's next events yet, which is no fault of the source. */
   void heldBack(Source source) {
     source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;

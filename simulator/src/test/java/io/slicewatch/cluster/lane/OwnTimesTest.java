@@ -76,6 +76,31 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
+  /** It starts with no promise, or goes on from one that was made with less delay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogWhoseDelayIsLongerThanTheSourceWaitIsNotSilent(boolean hadPromised) {
+    long startNs = rig.nowNs();
+    send(relayed(new Posted(RULES), 0, hadPromised ? startNs : 0, false));
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
+      send(relayed(new Posted(RULES), 0, rig.nowNs() - 40_000 * MS, false));
+    }
+    Posted record = new Posted(RULES).line("", "tick", "a", startNs + 10 * MS, Post.ABSENT, false);
+    send(relayed(record, 0, rig.nowNs() - 40_000 * MS, false));
+
+    assertThat(rig.transcript).containsExactly("a");
+  }
+
+  @Test
+  void aStuckPromiseThatWaversOrIsLeftOutIsStillSilence() {
+    long stuckNs = rig.nowNs();
+    for (int i = 0; i < PAST_THE_SOURCE_WAIT_MS / 200; i++) {
+      send(relayed(new Posted(RULES), 0, i % 3 == 2 ? 0 : stuckNs - i % 3 * 100 * MS, false));
+    }
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
   @Test
   void recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews() {
     send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
