@@ -43,7 +43,7 @@ what the bridge does. `LaggingBridgeTest.laterCapturesAreWaitedFor` had 13 viola
 The rule was still waiting for the bridge's holds, and so passed the deadline before it reached that place.
 
 The lane now places such a drop as early as the rules that use its type allow (`RuleFrontiers`). That depends only on its log and the rules, so twins agree. The second source joins the bridge's lane, and the bridge sends nothing while one of
-its late drops is unanswered, for at most 2 s after a type's first. Other late events keep their places. `LaggingBridgeTest.noViolationIsReportedAtAll` failed before, as did the tester's script, and `aBacklogGivesOnlyItsTrueViolation` is new.
+its late drops is unanswered, for at most 2 s after a type's first. Other late events keep their places. `LaggingBridgeTest.noViolationIsReportedAtAll` failed before, as did the tester's script. `StrayEventsTest.aBridgeSendsNothingPastALateStrayUntilTheLaneHasIt` has the order.
 
 | Weighed | Why not |
 |---|---|

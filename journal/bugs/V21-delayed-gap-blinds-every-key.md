@@ -27,7 +27,17 @@ Logging each delayed event as a late one as well was dropped on paper: an event 
 
 **Cost.** The lane hashes the keys of every post without times, and logs 4 bytes for each new one during a wait. A rule keeps up to 256 KiB more in each shard. There is a new kind of notice, which checkpoints hold.
 
-**Left.** The filter wrongly has one key in 70 at 100,000 keys, and most at a million, which is 60,000 new keys a second. Those failures stay suspects, which is this bug at a higher rate. Two delays with different keys need different verdicts for some key, so n keys take
-n bits at the least, in every shard, and n has no limit. A larger filter would only move the rate. Erring towards a suspect is the safe side. `GapScenariosTest.aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact` gets 24 violations of 100, and is expected to fail. The smaller cases pin their counts. `status` still lists the gap, which does still bear on the posted keys.
+**A filter that grows.** At 128 KiB it wrongly had one key in 70 at 100,000 keys, and most at a million. It now grows with its keys to 2 MiB, and wrongly has under one key in 500 at 100,000, and under one in 100 at a million (`DelaysTest`).
+Every copy of a shard gets it, and saves it once for each rule. So the lane keeps it within 4 MiB for all the rules that use posted types, and 32 MiB for all copies, but never under 128 KiB. A rule keeps one such filter, and halves the others as before.
+That costs a lane's head 2 MiB during a wait with over 32,768 keys.
 
-A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.
+| Weighed | Why not |
+|---|---|
+| A rule joins its large filters into one | Built and undone. One huge wait would spoil every later one, also for a rule that has long forgotten it |
+| Each shard notes the bindings of the events that it gets in the gap | Exact, but the engine cannot tell posts from emitters' events. It would keep an entry for every event of those types, just when the cluster is behind. Posts that were turned away never reach it |
+| Exact keys on a shard's disk | The engine judges a failure without I/O. Not built |
+
+**Left.** This moves the limit and does not remove it. With many rules or shards, or at a second such fault while the first still bears on a rule, it is still about 100,000 keys. Failures of keys that the filter mistakes stay suspects, which is the safe side.
+`GapScenariosTest.aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact` demands that none of 100 is mistaken, and is still expected to fail. The smaller cases pin their counts. `status` still lists the gap, which does still bear on the posted keys.
+
+Two delays with different keys need different verdicts for some key, so n keys take n bits at the least, and n has no limit. A reviewing model did not accept that as a limit, since the product can keep state on disk.

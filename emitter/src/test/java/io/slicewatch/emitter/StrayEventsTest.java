@@ -37,6 +37,26 @@ class StrayEventsTest {
   }
 
   @Test
+  void aBridgeSendsNothingPastALateStrayUntilTheLaneHasIt() {
+    Emitter bridge = host.connect(Holds.source().ownTimes());
+    long happenedNs = host.trueTimeNs();
+    host.run(6000);
+    host.hopNs = 5_000_000;
+    hold(bridge, "h").at(happenedNs).emit();
+    bridge.event(OTHER).at(happenedNs + 1).set("id", "k").emit();
+    CompletableFuture<?> flushed = bridge.flushAsync();
+    FakeLane.Source first = host.lane.sources().get(0);
+    while (host.lane.sources().size() < 2 || host.lane.sources().get(1).records.isEmpty()) {
+      assertThat(first.records).isEmpty();
+      host.run(1);
+    }
+
+    host.run(100);
+    assertThat(first.records).hasSize(1);
+    assertThat(flushed).isDone();
+  }
+
+  @Test
   void aFlushWaitsForStraysAndTellsOfThem() {
     Emitter emitter = host.connect(Holds.source());
     emitter.event(OTHER).set("id", "k").emit();

@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * no other events, so once it is over it leaves all other keys exact.
  */
 final class Delays {
-  /** So many hashes get a filter of the largest size, which can then take all that follow. */
+  /** So many hashes get a filter of the usual size. As many again widen it for all that follow. */
   private static final int MOST_LISTED = 1 << 14;
+
+  /** What one filter may take in a shard, which saves it once for each rule. */
+  private static final long MOST_BYTES_A_SHARD = 4 << 20;
+
+  /** What it may take on its way from the lane, to every copy of every shard. */
+  private static final long MOST_BYTES_SENT = 32 << 20;
 
   private final List<Long> gapIds = new ArrayList<>();
   private final Set<Integer> listed = new TreeSet<>();
@@ -27,6 +33,7 @@ final class Delays {
     listed.addAll(more.keys());
     earlier = more.filter() == null ? earlier : KeyHashes.fromBytes(more.filter());
     if (listed.size() >= MOST_LISTED) {
+      earlier = earlier == null ? null : earlier.widened();
       earlier = keys();
       listed.clear();
     }
@@ -47,7 +54,12 @@ final class Delays {
     return List.copyOf(gapIds);
   }
 
-  KeyHashes keys() {
+  /** The keys, in a filter that so many rules and copies of shards can afford. */
+  KeyHashes keysFor(long rules, int copies) {
+    return keys().within(Math.min(MOST_BYTES_A_SHARD / Math.max(1, rules), MOST_BYTES_SENT / Math.max(1, copies)));
+  }
+
+  private KeyHashes keys() {
     IntStream hashes = listed.stream().mapToInt(Integer::intValue);
     return earlier == null ? KeyHashes.of(hashes) : earlier.plus(hashes);
   }

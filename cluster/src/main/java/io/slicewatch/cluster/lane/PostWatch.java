@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.toSet;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,6 +69,7 @@ final class PostWatch {
 
   private final Context context;
   private final ClusterClock clock;
+  private final Programs programs;
   private final Draft draft;
   private final SourceGaps gaps;
   private final Map<Integer, Heard> heardByNode = new TreeMap<>();
@@ -78,9 +81,10 @@ final class PostWatch {
   private final Deque<Keys> recent = new ArrayDeque<>();
   private long troubleSinceNs;
 
-  PostWatch(Context context, ClusterClock clock, Draft draft, SourceGaps gaps) {
+  PostWatch(Context context, ClusterClock clock, Programs programs, Draft draft, SourceGaps gaps) {
     this.context = context;
     this.clock = clock;
+    this.programs = programs;
     this.draft = draft;
     this.gaps = gaps;
     this.troubleSinceNs = clock.nowNs();
@@ -169,7 +173,7 @@ final class PostWatch {
     }
     if (!draft.state().delays().isEmpty()
         && clock.nowNs() > draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS) {
-      gaps.narrowDelays();
+      gaps.narrowDelays(rulesOfPosts(map), map.shards().size());
     }
     if (!isWatching()) {
       heardByNode.clear();
@@ -190,6 +194,14 @@ final class PostWatch {
     }
     noticeSilence();
     up.forEach(node -> context.send(PostDesk.address(node.id()), new PostDesk.Ask()));
+  }
+
+  /** How many texts of rules that still run use a type that has been posted without a time. */
+  private long rulesOfPosts(ClusterMap map) {
+    return programs.latest(map).rules().stream()
+        .filter(rule -> rule.untilNs() > draft.state().frontier().leastNs())
+        .filter(rule -> !Collections.disjoint(rule.eventNames(), draft.state().postedNs().keySet()))
+        .count();
   }
 
   /** No client was using a node that has left in good order and had no post for a long while. */

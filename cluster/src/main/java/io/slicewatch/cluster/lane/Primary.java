@@ -122,7 +122,7 @@ final class Primary implements ClientListener {
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
-    postWatch = new PostWatch(context, clock, draft, gaps);
+    postWatch = new PostWatch(context, clock, services.programs(), draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
     }

@@ -211,12 +211,12 @@ final class SourceGaps {
     return OptionalLong.of(gap.id());
   }
 
-  /** Tells the keys of those stretches, which are over. */
-  void narrowDelays() {
+  /** Tells the keys of those stretches, which are over, to so many rules and copies of shards. */
+  void narrowDelays(long rules, int copies) {
     Delays delays = draft.state().delays();
     if (!delays.gapIds().isEmpty()) {
       long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
-      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keys()));
+      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keysFor(rules, copies)));
     }
     draft.note(new Note.DelayOver());
   }

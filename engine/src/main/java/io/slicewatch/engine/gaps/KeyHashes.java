@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -12,7 +13,13 @@ import java.util.stream.IntStream;
  */
 public final class KeyHashes {
   /** This wrongly has one key in 70 when it holds 100,000, and one in 5 at 300,000. */
-  static final int MOST_BYTES = 128 << 10;
+  static final int USUAL_BYTES = 128 << 10;
+
+  /** This takes 16 times as many keys. */
+  private static final int MOST_BYTES = 2 << 20;
+
+  /** A filter with one bit in so many set wrongly has one key in 500. */
+  private static final int BITS_A_SET_BIT = 8;
 
   private static final int LEAST_BYTES = 1 << 10;
   private static final int BYTES_A_KEY = 8;
@@ -27,7 +34,8 @@ public final class KeyHashes {
   /** Makes a filter of a size that suits these hashes. */
   public static KeyHashes of(IntStream hashes) {
     int[] all = hashes.toArray();
-    int bytes = Math.clamp((long) BYTES_A_KEY * all.length, LEAST_BYTES, MOST_BYTES);
+    long wanted = (long) BYTES_A_KEY * all.length;
+    int bytes = Math.clamp(wanted, LEAST_BYTES, Math.clamp(wanted / 2, USUAL_BYTES, MOST_BYTES));
     return new KeyHashes(new byte[Integer.highestOneBit(2 * bytes - 1)]).plus(IntStream.of(all));
   }
 
@@ -63,6 +71,28 @@ public final class KeyHashes {
       both[i] = (byte) (bits[i % bits.length] | other.bits[i % other.bits.length]);
     }
     return new KeyHashes(both);
+  }
+
+  /** Returns a filter of the largest size, which errs as often until it has more keys. */
+  public KeyHashes widened() {
+    return bits.length == MOST_BYTES ? this : plus(new KeyHashes(new byte[MOST_BYTES]));
+  }
+
+  /** Returns a filter that is over the usual size only as far as its keys need and a limit lets. */
+  public KeyHashes within(long mostBytes) {
+    if (!isLarge()) {
+      return this;
+    }
+    KeyHashes half = halved();
+    return bits.length > mostBytes || half.isSparse() ? half.within(mostBytes) : this;
+  }
+
+  boolean isLarge() {
+    return bits.length > USUAL_BYTES;
+  }
+
+  private boolean isSparse() {
+    return BitSet.valueOf(bits).cardinality() <= Byte.SIZE * bits.length / BITS_A_SET_BIT;
   }
 
   KeyHashes halved() {

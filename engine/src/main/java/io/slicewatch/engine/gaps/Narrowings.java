@@ -3,19 +3,19 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.GapNotice.Narrowed;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of those of a rule's closed gaps whose keys have become known. To fit, the largest
- * filters are halved, which only adds doubt.
+ * filters are halved, which only adds doubt. One may stay over the usual size.
  */
 final class Narrowings {
-  /** Every shard keeps them for every rule. */
-  private static final int MOST_BYTES = 2 * KeyHashes.MOST_BYTES;
+  /** Every shard keeps them for every rule. A large filter is extra, and its lane sizes that. */
+  private static final int MOST_BYTES = 2 * KeyHashes.USUAL_BYTES;
 
   /** No gap is in two of them. */
   private final List<Narrowed> all = new ArrayList<>();
@@ -31,12 +31,21 @@ final class Narrowings {
   }
 
   private void add(Narrowed more) {
+    Narrowed large = all.stream().filter(each -> each.keys().isLarge()).findFirst().orElse(null);
     all.add(more);
-    while (all.stream().mapToInt(each -> each.keys().sizeBytes()).sum() > MOST_BYTES) {
+    if (large != null && more.keys().isLarge()) {
+      Narrowed lesser = more.keys().sizeBytes() < large.keys().sizeBytes() ? more : large;
+      replace(lesser, lesser.gapIds(), lesser.keys().within(KeyHashes.USUAL_BYTES));
+    }
+    while (usual().mapToInt(each -> each.keys().sizeBytes()).sum() > MOST_BYTES) {
       Narrowed largest =
-          Collections.max(all, Comparator.comparingInt(each -> each.keys().sizeBytes()));
+          usual().max(Comparator.comparingInt(each -> each.keys().sizeBytes())).orElseThrow();
       replace(largest, largest.gapIds(), largest.keys().halved());
     }
+  }
+
+  private Stream<Narrowed> usual() {
+    return all.stream().filter(each -> !each.keys().isLarge());
   }
 
   /** Two gaps have become one, whose keys are known only if those of both were. */
