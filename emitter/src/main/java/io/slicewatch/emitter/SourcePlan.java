@@ -44,7 +44,10 @@ record SourcePlan(
     }
     StrayEvents strays =
         new StrayEvents(
-            sender.platform(), session, ownTimes, type -> forStrays(type).open(ownTimes ? session : null));
+            sender.platform(),
+            session,
+            ownTimes,
+            type -> forStrays(type).open(ownTimes ? session : null));
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
     Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
     if (atExit == AtExit.HOOK) {

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * is closed. Each becomes a drop, and so a gap, of a second source with the same name that declares
  * just that type. This is a mistake's path, which may lock and allocate.
  *
- * <p>A bridge that is behind keeps rules waiting only in its own lane, and only until it goes on. So
- * its second sources use that lane, and it gives way to those of their first drops that are late.
+ * <p>A bridge that is behind keeps rules waiting only in its own lane, and only until it goes on.
+ * So its second sources use that lane, and it gives way to those of their first drops that are
+ * late.
  */
 final class StrayEvents {
   private static final int MOST_TYPES = 256;
@@ -39,7 +40,8 @@ final class StrayEvents {
   private volatile boolean awaitsLateOnes;
   private boolean hasNewLateOnes;
 
-  StrayEvents(Platform platform, Session session, boolean ownTimes, Function<EventType, Emitter> opener) {
+  StrayEvents(
+      Platform platform, Session session, boolean ownTimes, Function<EventType, Emitter> opener) {
     this.platform = platform;
     this.session = session;
     this.ownTimes = ownTimes;
@@ -95,7 +97,9 @@ final class StrayEvents {
     awaitsLateOnes = hasNewLateOnes;
     hasNewLateOnes = false;
     CompletableFuture<?> unused =
-        awaitsLateOnes ? flush().thenRun(() -> platform.execute(this::sendLateOnes)) : session.flush();
+        awaitsLateOnes
+            ? flush().thenRun(() -> platform.execute(this::sendLateOnes))
+            : session.flush();
   }
 
   /**

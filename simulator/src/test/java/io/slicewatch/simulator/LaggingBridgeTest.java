@@ -2,18 +2,18 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.simulator.cluster.Operator;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +109,9 @@ class LaggingBridgeTest extends ClusterScenario {
     CompletableFuture<?> unused = bridge.closeAsync();
     run(20_000);
 
-    assertThat(subscriber.violations()).extracting(one -> one.binding().get("id")).containsExactly("h50");
+    assertThat(subscriber.violations())
+        .extracting(one -> one.binding().get("id"))
+        .containsExactly("h50");
     assertThat(subscriber.verdicts()).allMatch(one -> one.withdraws() == null);
   }
 
@@ -133,8 +135,10 @@ class LaggingBridgeTest extends ClusterScenario {
   @KnownBug("L28")
   void noViolationIsReportedThoughAnotherRuleUsesOnlyTheUndeclaredType() {
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
-    assertThat(new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))
-        .get().isInstanceOf(Reply.Applied.class);
+    assertThat(
+            new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))
+        .get()
+        .isInstanceOf(Reply.Applied.class);
     run(3000);
     relayOne(0);
     assertThat(subscriber.violations()).isEmpty();

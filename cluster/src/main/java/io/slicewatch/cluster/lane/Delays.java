@@ -56,7 +56,10 @@ final class Delays {
 
   /** The keys, in a filter that so many rules and copies of shards can afford. */
   KeyHashes keysFor(long rules, int copies) {
-    return keys().within(Math.min(MOST_BYTES_A_SHARD / Math.max(1, rules), MOST_BYTES_SENT / Math.max(1, copies)));
+    return keys()
+        .within(
+            Math.min(
+                MOST_BYTES_A_SHARD / Math.max(1, rules), MOST_BYTES_SENT / Math.max(1, copies)));
   }
 
   private KeyHashes keys() {

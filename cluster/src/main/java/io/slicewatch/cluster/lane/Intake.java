@@ -377,7 +377,9 @@ final class Intake {
     }
   }
 
-  /** Whether the cursor's record may stand for an event of a type that its bridge did not declare. */
+  /**
+   * Whether the cursor's record may stand for an event of a type that its bridge did not declare.
+   */
   private boolean isBridgesStray(Source source) {
     return source.ref() != LaneSource.PASSING
         && source.info.ownTimes()

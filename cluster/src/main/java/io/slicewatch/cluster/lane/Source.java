@@ -54,7 +54,10 @@ final class Source {
   boolean awaitsReconnect;
   int connections;
 
-  /** If it has its own times, the promise that it must better to show life. See {@link Watch#stated}. */
+  /**
+   * If it has its own times, the promise that it must better to show life. See {@link
+   * Watch#stated}.
+   */
   long statedNs = Long.MAX_VALUE;
 
   /** How far its promises stay behind when all is well. Rules wait all the same. */

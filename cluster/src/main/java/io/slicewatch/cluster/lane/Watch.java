@@ -112,8 +112,9 @@ final class Watch {
 
   /**
    * Takes a promise as a source with its own times put it. One that rises is a sign of life, even
-   * while it is short of what the lane has taken for granted, or of a promise from before a restart.
-   * A fall that a clock's error explains is ignored, so that a stuck promise cannot seem to move.
+   * while it is short of what the lane has taken for granted, or of a promise from before a
+   * restart. A fall that a clock's error explains is ignored, so that a stuck promise cannot seem
+   * to move.
    */
   void stated(Source source, long promiseNs) {
     if (promiseNs > source.statedNs) {

@@ -228,7 +228,14 @@ class GapScenariosTest extends Scenarios {
    * and so is the number of the 100 other keys that a filter does not mistake.
    */
   @ParameterizedTest
-  @CsvSource({"1, 100000, 1, 100", "40, 100000, 1, 100", "5, 20000, 5, 97", "40, 100, 40, 100", "1, 400000, 1, 100", "3, 40000, 3, 100"})
+  @CsvSource({
+    "1, 100000, 1, 100",
+    "40, 100000, 1, 100",
+    "5, 20000, 5, 97",
+    "40, 100, 40, 100",
+    "1, 400000, 1, 100",
+    "3, 40000, 3, 100"
+  })
   void delayedGapsWithVeryManyKeysLeaveNearlyAllOtherKeysExact(
       int gaps, int keys, int waits, int exact) {
     delayPostsOfManyKeys(gaps, keys, waits);

@@ -37,6 +37,7 @@ class DelaysTest {
   }
 
   private static IntStream hashes(String prefix, int from, int count) {
-    return IntStream.range(from, from + count).map(key -> KeyHashes.hash(Keys.pack(prefix + key), 0));
+    return IntStream.range(from, from + count)
+        .map(key -> KeyHashes.hash(Keys.pack(prefix + key), 0));
   }
 }

@@ -372,7 +372,8 @@ class OwnTimesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"promise", "event", "log"})
-  void aNewcomerThatIsBehindKeepsTheStartOfItsGapThroughAFailoverRightAfterItsFirstAnswer(String kind) {
+  void aNewcomerThatIsBehindKeepsTheStartOfItsGapThroughAFailoverRightAfterItsFirstAnswer(
+      String kind) {
     long promiseNs = rig.nowNs();
     rig.run(5000);
     Posted first = new Posted(RULES);
@@ -382,7 +383,8 @@ class OwnTimesTest {
     Post.OwnTimes times = new Post.OwnTimes(0, promiseNs, false);
     rig.post(
         switch (kind) {
-          case "promise" -> new Post(List.of(RULES.event("tick")), List.of(part(times, 0)), new byte[0], null);
+          case "promise" ->
+              new Post(List.of(RULES.event("tick")), List.of(part(times, 0)), new byte[0], null);
           case "event" -> first.as(Post.Numbering.CLIENT, 1, 0, times);
           default -> relayed(first, 0, promiseNs, false);
         });
