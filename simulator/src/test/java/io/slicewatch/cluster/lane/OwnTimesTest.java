@@ -95,7 +95,7 @@ class OwnTimesTest {
   void aStuckPromiseThatWaversOrIsLeftOutIsStillSilence() {
     long stuckNs = rig.nowNs();
     for (int i = 0; i < PAST_THE_SOURCE_WAIT_MS / 200; i++) {
-      send(relayed(new Posted(RULES), 0, i % 3 == 2 ? 0 : stuckNs - i % 3 * 100 * MS, false));
+      send(relayed(new Posted(RULES), 0, i % 3 == 2 ? 0 : stuckNs - 100 * MS * (i % 3), false));
     }
 
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
