@@ -106,7 +106,7 @@ class LaggingBridgeTest extends ClusterScenario {
       run(7);
     }
     bridge.promise(bridge.clusterTimeNs() + 900_000_000);
-    CompletableFuture<?> unused = bridge.closeAsync();
+    var _ = bridge.closeAsync();
     run(20_000);
 
     assertThat(subscriber.violations())
@@ -124,7 +124,7 @@ class LaggingBridgeTest extends ClusterScenario {
       run(1000);
     }
     bridge.event(HOLD).at(heldNs).set("id", "a").emit();
-    CompletableFuture<?> unused = bridge.closeAsync();
+    var _ = bridge.closeAsync();
     run(5000);
 
     assertThat(subscriber.verdicts()).hasSize(1).allMatch(Verdict::isViolation);
