@@ -56,6 +56,7 @@ final class Intake {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
+  private final RuleFrontiers ruleFrontiers;
   private final PartlyLate partlyLate;
   private final EventCursor cursor = new EventCursor();
   private byte[] scratch = new byte[0];
@@ -79,10 +80,11 @@ final class Intake {
   private long unsureFromNs = Long.MAX_VALUE;
   private long unsureUntilNs;
 
-  Intake(Draft draft, Watch watch, SourceGaps gaps) {
+  Intake(Draft draft, Watch watch, SourceGaps gaps, RuleFrontiers ruleFrontiers) {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    this.ruleFrontiers = ruleFrontiers;
     this.partlyLate = new PartlyLate(draft);
   }
 
@@ -119,6 +121,9 @@ final class Intake {
       long promiseNs =
           source.lifts == null ? frame.promiseNs() : Math.min(frame.promiseNs(), nowNs);
       watch.promised(source, promiseNs - source.unstatedErrorNs, nowNs);
+      if (source.info.ownTimes()) {
+        watch.stated(source, promiseNs);
+      }
     }
   }
 
@@ -323,14 +328,15 @@ final class Intake {
       // An emitter's time from the future says nothing, so that event counts as happening on
       // arrival.
       long timeNs = reason == DropReason.LATE ? cursor.timeNs() : nowNs;
-      logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, refusals);
+      logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, errorNs, refusals);
       return;
     }
     // Rules doubt what comes after a drop's place, so that is the earliest that it may have had.
     if (errorNs + when.untilNs - when.fromNs > Protocol.MAX_ERROR_NS) {
       stretchOfRecord(source, when.fromNs - errorNs, when.untilNs + errorNs);
     }
-    logRefused(source, reason, when.fromNs, errorNs + when.untilNs - when.fromNs, refusals);
+    logRefused(
+        source, reason, when.fromNs, errorNs, errorNs + when.untilNs - when.fromNs, refusals);
   }
 
   /** An emitter that drops an event for its own time gives it the earliest that it can have had. */
@@ -339,7 +345,13 @@ final class Intake {
       stretchOfRecord(source, earliestNs, nowNs);
     }
     long originalNs = Math.max(source.lastNs, earliestNs);
-    logRefused(source, DropReason.FUTURE, originalNs, nowNs - earliestNs, refusals);
+    logRefused(
+        source,
+        DropReason.FUTURE,
+        originalNs,
+        originalNs - earliestNs,
+        nowNs - earliestNs,
+        refusals);
   }
 
   /** Keys go only with a bound, so a record whose time is less certain is a gap for its type. */
@@ -349,9 +361,20 @@ final class Intake {
   }
 
   private void logRefused(
-      Source source, DropReason reason, long originalNs, long errorNs, Refusals refusals) {
+      Source source,
+      DropReason reason,
+      long originalNs,
+      long earlyNs,
+      long lateNs,
+      Refusals refusals) {
     int schema = cursor.schemaIndex();
-    long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
+    String type = source.declarations.names.get(schema);
+    LaneFrontier frontier = draft.state().frontier();
+    // The rules that would have waited for it may be waiting for the bridge's other types.
+    long openNs =
+        reason == DropReason.LATE && isBridgesStray(source)
+            ? ruleFrontiers.placeOf(type, originalNs, frontier)
+            : frontier.ofType(type) + 1;
     long sequence = source.nextSequence;
     boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
     noteUse(source.declarations, schema, originalNs);
@@ -360,10 +383,20 @@ final class Intake {
     long placeNs = Math.max(openNs, originalNs);
     draft.refused(
         source.ref(),
-        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, errorNs, schema, keys));
+        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, earlyNs, lateNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }
+  }
+
+  /**
+   * Whether the cursor's record may stand for an event of a type that its bridge did not declare.
+   */
+  private boolean isBridgesStray(Source source) {
+    return source.ref() != LaneSource.PASSING
+        && source.info.ownTimes()
+        && cursor.kind() == EventCursor.Kind.LOST
+        && cursor.reason() == DropReason.MALFORMED;
   }
 
   /**

@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.toSet;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -67,6 +70,7 @@ final class PostWatch {
 
   private final Context context;
   private final ClusterClock clock;
+  private final Programs programs;
   private final Draft draft;
   private final SourceGaps gaps;
   private final Map<Integer, Heard> heardByNode = new TreeMap<>();
@@ -78,9 +82,10 @@ final class PostWatch {
   private final Deque<Keys> recent = new ArrayDeque<>();
   private long troubleSinceNs;
 
-  PostWatch(Context context, ClusterClock clock, Draft draft, SourceGaps gaps) {
+  PostWatch(Context context, ClusterClock clock, Programs programs, Draft draft, SourceGaps gaps) {
     this.context = context;
     this.clock = clock;
+    this.programs = programs;
     this.draft = draft;
     this.gaps = gaps;
     this.troubleSinceNs = clock.nowNs();
@@ -123,6 +128,30 @@ final class PostWatch {
       gaps.delayed(List.copyOf(types), earliestNs, clock.nowNs() + Protocol.MAX_AHEAD_NS);
     }
     return awaits || isSlow;
+  }
+
+  /**
+   * A post without times was refused. It may be a retry, as an accepted one may. If some of its
+   * keys cannot be read, the gaps of this wait stay gaps for every key.
+   */
+  void refused(Post post) {
+    noticeSilence();
+    List<String> awaited = postedTypes().stream().filter(this::awaitsRetries).toList();
+    Set<String> types = new TreeSet<>();
+    boolean lacksKeys = false;
+    for (RefusedPost.Event event : RefusedPost.eventsOf(post)) {
+      if (awaited.contains(event.type())) {
+        types.add(event.type());
+        lacksKeys |= event.keys() == null;
+      }
+    }
+    openGaps(types, Long.MAX_VALUE);
+    noteKeys(post);
+    if (lacksKeys && !draft.state().delays().gapIds().isEmpty()) {
+      Note.Delay all = draft.state().delays().all();
+      draft.note(new Note.DelayOver());
+      draft.note(new Note.Delay(List.of(), all.keys(), all.filter()));
+    }
   }
 
   /**
@@ -169,7 +198,7 @@ final class PostWatch {
     }
     if (!draft.state().delays().isEmpty()
         && clock.nowNs() > draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS) {
-      gaps.narrowDelays();
+      gaps.narrowDelays(rulesOfPosts(map), map.shards().size());
     }
     if (!isWatching()) {
       heardByNode.clear();
@@ -190,6 +219,14 @@ final class PostWatch {
     }
     noticeSilence();
     up.forEach(node -> context.send(PostDesk.address(node.id()), new PostDesk.Ask()));
+  }
+
+  /** How many texts of rules that still run use a type that has been posted without a time. */
+  private long rulesOfPosts(ClusterMap map) {
+    return programs.latest(map).rules().stream()
+        .filter(rule -> rule.untilNs() > draft.state().frontier().leastNs())
+        .filter(rule -> !Collections.disjoint(rule.eventNames(), draft.state().postedNs().keySet()))
+        .count();
   }
 
   /** No client was using a node that has left in good order and had no post for a long while. */
@@ -255,8 +292,11 @@ final class PostWatch {
     long doneNs =
         heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
     Map<String, Long> limits = new HashMap<>();
-    types.forEach(
-        type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
+    for (String type : types) {
+      // A gap's last second is only for tags. Posts that arrive in it are waited for as usual.
+      long coveredNs = gapEndNs(type) - Protocol.MAX_AHEAD_NS;
+      limits.put(type, Math.max(coveredNs, awaitsRetries(type) ? 0 : doneNs));
+    }
     return next.holding(limits, draft.state().frontier());
   }
 

@@ -80,7 +80,10 @@ final class Posts {
     if (answer == null) {
       return accept(post, mayBeLate, nowNs);
     }
-    if (!(answer instanceof Post.Busy) && nowNs <= horizonNs) {
+    Source holding = holderOf(post);
+    // The horizon may be waiting for this very source, so its promise stands for the post's time.
+    long dueNs = holding == null ? nowNs : Math.min(nowNs, holding.promiseNs + 1);
+    if (!(answer instanceof Post.Busy) && dueNs <= horizonNs) {
       boolean skips =
           answer instanceof Post.Conflict conflict
               && conflict.cause() == Post.Conflict.Cause.OUT_OF_SEQUENCE;
@@ -93,7 +96,13 @@ final class Posts {
         sources.gather(skipping, post);
       }
       refusedPosts.add(post, skipping, nowNs);
+      if (post.arrival() != null) {
+        postWatch.refused(post);
+      }
       return answer;
+    }
+    if (holding != null && !(answer instanceof Post.Busy)) {
+      watch.heldBack(holding);
     }
     if (post.arrival() != null) {
       postWatch.expect(awaited(post, newTypes(post)));
@@ -103,6 +112,13 @@ final class Posts {
       }
     }
     return answer instanceof Post.Busy ? answer : backpressure();
+  }
+
+  /** A post's source, if rules are waiting for its own times. */
+  private @Nullable Source holderOf(Post post) {
+    Post.Part first = post.parts().getFirst();
+    Source known = first.ownTimes() == null ? null : find(first);
+    return known != null && known.phase == Note.Phase.WATCHED ? known : null;
   }
 
   /**
@@ -194,6 +210,9 @@ final class Posts {
   private Map<Integer, DropReason> acceptOwnTimes(Post post, @Nullable Source known, long nowNs) {
     Post.Part part = post.parts().getFirst();
     int repeats = repeats(part, known);
+    if (repeats < part.lines().size()) {
+      refusedPosts.precede(post, repeats);
+    }
     refusedPosts.replace(post);
     if (known != null
         && known.ended()

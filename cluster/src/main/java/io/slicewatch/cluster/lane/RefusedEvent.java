@@ -4,9 +4,10 @@ package io.slicewatch.cluster.lane;
  * A record that came too late or too early to keep its time.
  *
  * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
- * @param placeNs its place in time, after its type's frontier
+ * @param placeNs its place in time, after the frontier of every rule that uses its type
  * @param originalNs when it happened, which is no later
- * @param errorNs how much earlier or later than that it may truly have happened
+ * @param earlyNs how much earlier than that it may truly have happened
+ * @param lateNs and how much later
  * @param keys the values of its keys
  */
 public record RefusedEvent(
@@ -14,6 +15,7 @@ public record RefusedEvent(
     boolean wasEvent,
     long placeNs,
     long originalNs,
-    long errorNs,
+    long earlyNs,
+    long lateNs,
     int schemaIndex,
     byte[] keys) {}
