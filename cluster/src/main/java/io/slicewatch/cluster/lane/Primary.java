@@ -57,6 +57,7 @@ final class Primary implements ClientListener {
   private final Majority majority;
   private final Watch watch;
   private final Registry registry;
+  private final RuleFrontiers ruleFrontiers;
   private final Intake intake;
   private final Newcomers newcomers;
 
@@ -115,12 +116,13 @@ final class Primary implements ClientListener {
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
-    intake = new Intake(draft, watch, gaps);
+    ruleFrontiers = new RuleFrontiers(services.programs(), map);
+    intake = new Intake(draft, watch, gaps, ruleFrontiers);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
-    postWatch = new PostWatch(context, clock, draft, gaps);
+    postWatch = new PostWatch(context, clock, services.programs(), draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
     }
@@ -194,6 +196,8 @@ final class Primary implements ClientListener {
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward ->
           forerunners.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
+      case KeyClaims.Claim claim ->
+          context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -358,6 +362,7 @@ final class Primary implements ClientListener {
     }
     map = newer;
     misfits.follow(newer);
+    ruleFrontiers.follow(newer);
     admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);
@@ -388,7 +393,7 @@ final class Primary implements ClientListener {
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
+      draft.frontier(marks.mark(map, postWatch.tellScouts(next), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }

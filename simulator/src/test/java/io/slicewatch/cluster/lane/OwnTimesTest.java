@@ -76,6 +76,31 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
+  /** It starts with no promise, or goes on from one that was made with less delay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogWhoseDelayIsLongerThanTheSourceWaitIsNotSilent(boolean hadPromised) {
+    long startNs = rig.nowNs();
+    send(relayed(new Posted(RULES), 0, hadPromised ? startNs : 0, false));
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
+      send(relayed(new Posted(RULES), 0, rig.nowNs() - 40_000 * MS, false));
+    }
+    Posted record = new Posted(RULES).line("", "tick", "a", startNs + 10 * MS, Post.ABSENT, false);
+    send(relayed(record, 0, rig.nowNs() - 40_000 * MS, false));
+
+    assertThat(rig.transcript).containsExactly("a");
+  }
+
+  @Test
+  void aStuckPromiseThatWaversOrIsLeftOutIsStillSilence() {
+    long stuckNs = rig.nowNs();
+    for (int i = 0; i < PAST_THE_SOURCE_WAIT_MS / 200; i++) {
+      send(relayed(new Posted(RULES), 0, i % 3 == 2 ? 0 : stuckNs - 100 * MS * (i % 3), false));
+    }
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
   @Test
   void recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews() {
     send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
@@ -140,7 +165,8 @@ class OwnTimesTest {
 
     assertThat(rig.timesNs).containsExactly(startNs + 100 * MS, startNs + 200 * MS);
     assertThat(rig.refusals.getFirst().originalNs()).isEqualTo(startNs + 100 * MS);
-    assertThat(rig.refusals.getFirst().errorNs()).isEqualTo(100 * MS);
+    assertThat(rig.refusals.getFirst().earlyNs()).isZero();
+    assertThat(rig.refusals.getFirst().lateNs()).isEqualTo(100 * MS);
     assertThat(rig.notices).isEmpty();
   }
 
@@ -263,6 +289,25 @@ class OwnTimesTest {
   }
 
   @Test
+  void aSourceWhoseWrongPostMeetsBackpressureIsNotSilent() {
+    promise(rig.nowNs(), false);
+    rig.freeBytes = 0;
+    rig.run(1000);
+    promise(rig.nowNs(), false);
+    Post wrong =
+        new Posted(RULES)
+            .line("shop", "tick", "wrong", rig.nowNs(), Post.ABSENT, true)
+            .as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, rig.nowNs(), false));
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 500) {
+      rig.tell(new PostDesk.Forward(0, wrong, true, Integer.MAX_VALUE));
+      rig.run(500);
+    }
+
+    assertThat(rig.answers().getLast()).isInstanceOf(Post.Busy.class);
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
   void aSourceOfAllTypesIsAwaitedForATypeThatIsDeclaredWhileItStalls() {
     list(null, "tick");
     rig.run(1000);
@@ -317,7 +362,7 @@ class OwnTimesTest {
 
     assertThat(rig.transcript).containsExactly("a", "refused a");
     RefusedEvent news = rig.refusals.getFirst();
-    assertThat(news.originalNs() - news.errorNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
+    assertThat(news.originalNs() - news.earlyNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
     assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
   }
 
@@ -343,6 +388,37 @@ class OwnTimesTest {
 
     rig.run(3000);
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"promise", "event", "log"})
+  void aNewcomerThatIsBehindKeepsTheStartOfItsGapThroughAFailoverRightAfterItsFirstAnswer(
+      String kind) {
+    long promiseNs = rig.nowNs();
+    rig.run(5000);
+    Posted first = new Posted(RULES);
+    if (kind.equals("event")) {
+      first.line("shop", "tick", "a", promiseNs, Post.ABSENT, false);
+    }
+    Post.OwnTimes times = new Post.OwnTimes(0, promiseNs, false);
+    rig.post(
+        switch (kind) {
+          case "promise" ->
+              new Post(List.of(RULES.event("tick")), List.of(part(times, 0)), new byte[0], null);
+          case "event" -> first.as(Post.Numbering.CLIENT, 1, 0, times);
+          default -> relayed(first, 0, promiseNs, false);
+        });
+    while (rig.answers().isEmpty()) {
+      rig.run(1);
+    }
+    rig.failOver(100);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Opened.class,
+            opened -> assertThat(opened.gap().fromNs()).isBetween(promiseNs - MS, promiseNs + 1));
   }
 
   @Test
