@@ -112,7 +112,9 @@ final class Margins {
       return Ruling.STANDS;
     }
     long errorNs =
-        Math.max(ScenarioSteps.elapsedErrorNs(met, event, StoredErrors.OWN), (long) event.errorNs() + storedErrorNs);
+        Math.max(
+            ScenarioSteps.elapsedErrorNs(met, event, StoredErrors.OWN),
+            (long) event.errorNs() + storedErrorNs);
     if (steps.commutation.testsTime(event.trigger())
         && !(fails(line(event, met, new long[0], -errorNs))
             && fails(line(event, met, new long[0], errorNs)))) {

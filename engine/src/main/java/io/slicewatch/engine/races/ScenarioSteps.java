@@ -186,7 +186,8 @@ final class ScenarioSteps {
         met = met.with(level, new InstanceState(own.state(), own.variables(), deadline));
       }
     }
-    return event(met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()));
+    return event(
+        met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, IntFunction<Moment> momentAt) {

@@ -10,10 +10,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures that are spared only where error bounds meet a gap, a drop or a late event. */
 class CoincidencesTest extends StampedScenarios {
@@ -138,7 +137,8 @@ class CoincidencesTest extends StampedScenarios {
 
   /**
    * Each input is {@code [lost] TYPE MS BOUND}, {@code late TYPE MS PLACE}, or {@code gap} or
-   * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key. Returns the rules.
+   * {@code silent} with {@code TYPE FROM UNTIL}. The event {@code p} lacks a key. Returns the
+   * rules.
    */
   private String given(String states, String inputs) {
     for (String input : inputs.split("; ", -1)) {
@@ -164,11 +164,11 @@ class CoincidencesTest extends StampedScenarios {
         default -> emit(first, second, "at" + first, type);
       }
     }
-    return         """
-        event a(k: key, j: key) event b(k: key, j: key) event c(k: key, j: key)
-        event d(k: key, j: key) event u(k: key, j: key) event p(k: key)
-        rule r per k, j { %s }
-        """
-            .formatted(states.replaceAll("s\\d \\{", "state $0").replace("FAIL", "fail \"f\""));
+    return """
+    event a(k: key, j: key) event b(k: key, j: key) event c(k: key, j: key)
+    event d(k: key, j: key) event u(k: key, j: key) event p(k: key)
+    rule r per k, j { %s }
+    """
+        .formatted(states.replaceAll("s\\d \\{", "state $0").replace("FAIL", "fail \"f\""));
   }
 }
