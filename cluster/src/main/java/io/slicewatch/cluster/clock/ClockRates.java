@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,8 @@ final class ClockRates {
 
   /** A run keeps so many of its first trips, which prove most in the end, and of its latest. */
   private static final int KEPT_AT_EACH_END = 30;
+
+  private static final double ALLOWED_GAIN = (double) Protocol.driftNs(1_000_000_000) / 1e9;
 
   /** The gains on the leader's clock that fit a trip, and each pair of it and a later one. */
   private record Fit(RoundTrip trip, double least, double most) {
@@ -64,10 +67,27 @@ final class ClockRates {
         first--;
       }
       fits.subList(0, first).clear();
-      provenGain = fits.size() < LEAST_TRIPS ? 0 : Math.clamp(0, least, most);
+      provenGain = fits.size() < LEAST_TRIPS ? 0 : lasting(Math.clamp(0, least, most));
       if (fits.size() > 2 * KEPT_AT_EACH_END) {
         fits.remove(KEPT_AT_EACH_END);
       }
+    }
+
+    /**
+     * Among slow trips, one short stop fits a great gain. It lies in only one half of the run, so
+     * both must prove what is beyond the allowance for drift.
+     */
+    private double lasting(double gain) {
+      if (Math.abs(gain) <= ALLOWED_GAIN) {
+        return gain;
+      }
+      int half = fits.size() / 2;
+      double first = provenBy(fits.subList(0, half));
+      double last = provenBy(fits.subList(fits.size() - half, fits.size()));
+      return Math.clamp(
+          gain,
+          Math.min(-ALLOWED_GAIN, Math.max(first, last)),
+          Math.max(ALLOWED_GAIN, Math.min(first, last)));
     }
   }
 
@@ -92,6 +112,19 @@ final class ClockRates {
             .sorted()
             .toArray();
     return Math.clamp(0, gains[(gains.length - 1) / 2], gains[gains.length / 2]);
+  }
+
+  /** Of the gains that fit all these trips, the nearest to none. */
+  private static double provenBy(List<Fit> fits) {
+    double least = 0;
+    double most = 0;
+    for (int from = 0; from < fits.size(); from++) {
+      for (Fit to : fits.subList(from, fits.size())) {
+        least = Math.max(least, leastGain(fits.get(from).trip, to.trip));
+        most = Math.min(most, mostGain(fits.get(from).trip, to.trip));
+      }
+    }
+    return least + most;
   }
 
   private static double leastGain(RoundTrip from, RoundTrip to) {

@@ -51,6 +51,38 @@ class ClockRatesTest {
     }
   }
 
+  /** Slow trips on both sides of it fit a rate of 1%, which would push every node ahead. */
+  @Test
+  void norIsAShortStopOnASlowNetwork() {
+    ClockRates rates = new ClockRates();
+    for (int second = 0; second < 7; second++) {
+      long sentNs = second * 1000L * MS;
+      long theirNs = sentNs + (second < 3 ? 0 : 59 * MS);
+      long wayNs = second == 0 || second == 6 ? MS : 50 * MS;
+      RoundTrip trip =
+          new RoundTrip(sentNs, theirNs + wayNs, theirNs + 1000 * MS - wayNs, sentNs + 1000 * MS);
+      rates.record(1, trip);
+      rates.record(2, trip);
+      assertThat(rates.medianGain(trip.returnedNs()) * 1e6).isBetween(-1250.0, 1250.0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, -10})
+  void aLargeDriftThatGoesOnIsProved(int msPerSecond) {
+    ClockRates rates = new ClockRates();
+    long theirSecondNs = (1000 + msPerSecond) * MS;
+    for (int second = 0; second < 8; second++) {
+      long sentNs = second * 1000L * MS;
+      long theirNs = second * theirSecondNs;
+      RoundTrip trip =
+          new RoundTrip(sentNs, theirNs + MS, theirNs + theirSecondNs - MS, sentNs + 1000 * MS);
+      rates.record(1, trip);
+      rates.record(2, trip);
+    }
+    assertThat(rates.medianGain(8000 * MS) * 1000 / msPerSecond).isBetween(0.9, 1.0);
+  }
+
   /** The first trip is slow, as a starting process makes it, and the others take 2 to 6 ms. */
   @Test
   void aDriftIsSoonProvedWhateverTheFirstTripWas() {
