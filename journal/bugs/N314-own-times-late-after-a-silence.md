@@ -1,15 +1,19 @@
-# N314: a source with its own times had events refused just after a silence
+# N314: a failover forgot that a silent source had returned
 
-State: open
+State: fixed
 
-**Found by** the simulator, in seed 94005031.
+**Found by** the simulator, in seed 94005031. It was not tried on real processes.
 
-**How it showed.** A source whose own times lag by 385 ms was cut off for longer than the cluster waits. Its events of the first second after the cut were refused as late, like those from within it.
-Two nodes were isolated and messages were being lost in that second. Each refusal was reported as a gap, and no accepted event was lost.
+**How it showed.** A source whose own times lag by 385 ms was cut off for longer than the cluster waits. It came back and was answered, but its events of the next second were refused as late.
+Each refusal was reported as a gap, and no accepted event was lost.
 
-**Cause,** from the history and from reading. The frontier had run on, to 300 ms behind the clock, and stops only when the lane hears the source again. All that the source dates before that is late, so with a longer lag even some events
-that it emits after it was heard are. The oracle excuses losses only until the first answer for an event from after the silence, and a refusal is such an answer.
+**Cause.** The lane had heard the source, and waited for it again. But it logged that only once the source had caught up and its gap ended. The lane failed over in between, and the new primary took the source for silent, and let the frontier run on.
+So a fault of the cluster made a watched source's events late. That holds for any source with a backlog, and not only for own times.
 
-**Design,** not built. The product seems to do as the docs say. The oracle's excuse could last until the first event that is *accepted*, for a source with its own times. That loosens it, so it was left for somebody else to check.
+**Wrong guess.** The oracle was suspected, since the lag exceeds the 300 ms by which the frontier trails. But that explains 85 ms of refusals, and there were 700.
 
-**Test.** The seed, in `seeds.csv`.
+**Fix.** The lane logs when a source with an open gap is heard again, and when it is given up again (`Note.Returned`). The oracle is unchanged.
+
+**Test.** `ReturningSourceTest`, and the seed in `seeds.csv`.
+
+**Cost.** One more kind of note, and one more field in a lane's head.

@@ -14,11 +14,14 @@ State: partly fixed
 | Time leaned for years towards wall clocks that were hours off | It leans only within a minute of them | `LeanTest` |
 | The lean made every timer short or long by 100 parts in a million | It waits for a skew of over 100 ms that has lasted a minute. Nodes then add 6 ms to their bounds, and it starts 70 s later, when every timer of up to a minute has begun with such a bound (`Lean`) | `ClockHolesTest.wallClocksThatAreALittleAheadShortenNoTimer`, its twin for clocks that are behind, and `LeanTest` |
 | A timer of over a minute was still wrong by one part in 10,000 | The lean moves by 6 ms in the longest duration that any rule measures, and waits that long before it starts. Above an hour there is none (`Durations`, `Lean`) | `ClockHolesTest.norDoTheyShortenATimerOfTenMinutes`, `LeanTest`, `DurationsTest` |
+| A restart of every machine made no gap during an upgrade | An earlier release's file `clock` counts too. That of 0.1.0 names no boot, and is taken to be of an earlier one if it seems older than the uptime | `ClockHolesTest.andTheNodesAreUpgradedMeanwhile`, `evenFromTheFirstRelease` |
 | The documented reset of cluster time made open deadlines fall due early | An election in which no node remembers a time is a `clock` gap, if rules were ever applied | `ClockHolesTest.anOperatorPutsClusterTimeRightWhileATimerRuns` |
 
 **Cost.** That gap stays until it is dismissed, for rules that never forget. Heartbeats and clock readings between nodes have more fields.
 A reboot of every machine with no emitter running on is now a gap even if the wall clocks were right, since nothing can tell. It doubts new keys too, where only the timers that span it need be.
 `DelayedPostsTest` and `VouchesTest` had demanded no gap after just such an outage, and now keep an emitter running through it.
+
+A folder of an earlier release that is opened after a reboot, or on another machine, has that gap too. So `OldDataFoldersTest` dates its archives' clocks to the present, except in one test.
 
 While time leans, events that are 12 ms further apart race, and a clock reading has one more field.
 
@@ -38,8 +41,7 @@ To move cluster time by 500 ms is to put 500 ms of error into every timer that r
 | Widen bounds by all that the longest timer needs | Every hand-off within a second would race, for days |
 | Make the lean a gap | It would doubt every timer for hours, to mend a date |
 
-**Left.** A restart of every machine makes no gap during an upgrade, whose file `clock` is an earlier release's. If the wall clocks were set meanwhile and no emitter ran, timers are wrong.
-`ClockHolesTest.andTheNodesAreUpgradedMeanwhile` shows it, and is expected to fail. That file does name its boot, so the gap could be logged. But every folder of an earlier release that is opened after a reboot, or on another machine, would then have one.
-The same hole is on systems with no uptime, for which the product is not built.
+**Left.** Release 0.1.0 stored only the time and its distance from the wall clock. If the wall clocks are set during the upgrade from it, and no emitter runs, nothing shows that unless the outage then seems longer than the uptime.
+Only a gap at every such upgrade would cover it. The same hole is on systems with no uptime, for which the product is not built.
 
 If most nodes' monotonic clocks run fast, every duration is short by as much, which no design can know.

@@ -5,6 +5,8 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.clock.ClockMemory;
+import io.slicewatch.cluster.map.StoredRecords;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -13,6 +15,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,6 +77,19 @@ class OldDataFoldersTest {
         assertThat(all.getFirst().path(member)).isEqualTo(stored.path(member));
       }
       assertThat(all.getLast().path("message").asString()).isEqualTo("12.75 after in the log");
+    }
+  }
+
+  /** If this machine has restarted since the archive was made, the outage is a gap. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "baf7057"})
+  void opensWithItsOwnMemoryOfTheTime(String version) throws IOException {
+    unpack(ARCHIVES.resolve(version + ".zip"));
+    try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      audit(client, 3);
+
+      eventually(() -> verdicts(client, "12.75 after in the log"), found -> !found.isEmpty());
     }
   }
 
@@ -294,11 +310,24 @@ class OldDataFoldersTest {
     return version.startsWith("0.1.0");
   }
 
+  /** Opens it as if its nodes had only just stopped, since a reboot in between would be a gap. */
   private LocalCluster open(Path archive) throws IOException {
+    record Clock(long clusterNs, long aheadOfWallNs) {}
+    unpack(archive);
+    long wallNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+    for (int node = 0; node < NODES; node++) {
+      Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
+      long aheadNs =
+          StoredRecords.read(Files.readAllBytes(file), Clock.class).getFirst().aheadOfWallNs;
+      Files.write(file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs)));
+    }
+    return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
+  }
+
+  private void unpack(Path archive) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), folder);
     }
-    return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }
 
   private boolean hasCheckpointSince(int node, Instant time) {

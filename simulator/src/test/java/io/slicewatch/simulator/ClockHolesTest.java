@@ -167,19 +167,22 @@ class ClockHolesTest {
   }
 
   @Test
-  @KnownBug("V13")
   void andTheNodesAreUpgradedMeanwhile() {
     record Released(long clusterNs, long aheadOfWallNs, Uptime uptime) {}
-    setWallClocksInAPowerCut(
-        900,
-        host -> {
-          Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
-          files.put(
-              "clock",
-              StoredRecords.frame(
-                  StoredRecords.read(files.get("clock"), Released.class).getFirst()));
-          host.disk().restore(new FakeDisk.Image(files));
-        });
+    setWallClocksInAPowerCut(900, host -> storeClockAs(Released.class, host));
+  }
+
+  @Test
+  void evenFromTheFirstRelease() {
+    record Released(long clusterNs, long aheadOfWallNs) {}
+    setWallClocksInAPowerCut(900, host -> storeClockAs(Released.class, host));
+  }
+
+  private static void storeClockAs(Class<? extends Record> format, Host host) {
+    Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
+    files.put(
+        "clock", StoredRecords.frame(StoredRecords.read(files.get("clock"), format).getFirst()));
+    host.disk().restore(new FakeDisk.Image(files));
   }
 
   private void setWallClocksInAPowerCut(int aheadMs, Consumer<Host> whileDown) {

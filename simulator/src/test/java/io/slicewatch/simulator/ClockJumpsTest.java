@@ -185,7 +185,7 @@ class ClockJumpsTest {
     world
         .network()
         .setFilter((_, _, message) ->
-            message instanceof ClockMessage.Reading reading && reading.guessedAtNs() > 0);
+            message instanceof ClockMessage.Reading reading && reading.guess().atNs() > 0);
     jump(node(0), 90, true);
     run(3000);
     world.network().setFilter((_, _, _) -> false);

@@ -2,12 +2,15 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** An outage that no clock has measured puts in doubt nothing that was over before it. */
@@ -24,6 +27,29 @@ class GuessedTimeTest extends ClusterScenario {
 
   @Test
   void aTimeoutThatHadNotBeenJudgedYetIsStillAViolation() {
+    losePowerBeforeATimeoutIsJudged();
+    cluster.hosts().forEach(cluster::boot);
+    run(90_000);
+
+    assertOnlyTheOldOrderIsAViolationBesideTheGap();
+  }
+
+  @Test
+  void alsoIfOnlyOtherNodesThanTheFirstLanesKnowWhenTheTimeWasLastSure() {
+    losePowerBeforeATimeoutIsJudged();
+    for (int holder : cluster.map().lanes().getFirst().open().holders()) {
+      FakeDisk disk = cluster.hosts().get(holder).disk();
+      Map<String, byte[]> files = new TreeMap<>(disk.image().files());
+      files.remove(ClockMemory.PATH);
+      disk.restore(new FakeDisk.Image(files));
+    }
+    cluster.hosts().forEach(cluster::boot);
+    run(90_000);
+
+    assertOnlyTheOldOrderIsAViolationBesideTheGap();
+  }
+
+  private void losePowerBeforeATimeoutIsJudged() {
     Application shop = connect("shop", "order", "settle");
     run(2000);
     shop.emit("order", Map.of("id", "old"));
@@ -38,10 +64,6 @@ class GuessedTimeTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).isEmpty();
     cluster.hosts().forEach(Host::losePower);
     run(5000);
-    cluster.hosts().forEach(cluster::boot);
-    run(90_000);
-
-    assertOnlyTheOldOrderIsAViolationBesideTheGap();
   }
 
   @Test

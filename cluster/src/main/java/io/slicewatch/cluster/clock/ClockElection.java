@@ -118,7 +118,7 @@ final class ClockElection {
           ? null
           : narrowedByWitnesses(chosen);
     }
-    long floorNs = votes.values().stream().mapToLong(c -> c.vote().floorNs()).max().orElseThrow();
+    long floorNs = floorNs();
     List<Counted> possible =
         votes.values().stream().filter(c -> nowNs + c.offsetNs() >= floorNs).toList();
     List<Counted> confirmed = with(Basis.CONFIRMED, possible);
@@ -144,6 +144,11 @@ final class ClockElection {
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+  }
+
+  /** The latest time that any vote remembers. There must be a vote. */
+  long floorNs() {
+    return votes.values().stream().mapToLong(c -> c.vote().floorNs()).max().orElseThrow();
   }
 
   /** This node's vote, if the result will be another node's running clock. */

@@ -48,7 +48,7 @@ public final class ClockFollower {
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
     clock.setLeanError(reading.leanErrorNs());
-    clock.noteGuess(reading.guessedAtNs());
+    clock.noteGuess(reading.guess());
     clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();
     long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);

@@ -97,7 +97,7 @@ public final class ClockKeeper {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
-    clock.noteGuess(vote.guessedAtNs());
+    clock.noteGuess(vote.guess());
     if (clock.wasUpsetSince(trip.sentNs())) {
       return;
     }
@@ -113,7 +113,10 @@ public final class ClockKeeper {
     if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs, map)) {
       // Rules that were applied show that there was a time before, which every node has forgotten.
       boolean isReset = !election.remembersTime() && map.inForce().number() > 0;
-      clock.noteGuess(result.isGuess() || isReset ? nowNs + result.offsetNs() : 0);
+      if (result.isGuess() || isReset) {
+        clock.noteGuess(
+            clock.guess().nextAfterOutage(nowNs + result.offsetNs(), election.floorNs()));
+      }
       clock.aimAt(result.offsetNs());
       // Its first answers replace the skew that the other nodes know.
       clock.setCalendarSkew(result.offsetNs() - election.roughWallOffsetNs(result.offsetNs()));
@@ -168,7 +171,7 @@ public final class ClockKeeper {
     boolean isSettled =
         clock.steppedSinceNs(nowNs - OWN_STEP_NS) == 0 && nowNs - upsetAtNs > ABSENCE_NS;
     if ((isSettled && heldBack.heed()) || steps) {
-      clock.noteGuess(clock.nowNs());
+      clock.noteGuess(clock.guess().nextAfterPause(clock.nowNs()));
     }
   }
 
@@ -183,7 +186,7 @@ public final class ClockKeeper {
     boolean counts =
         pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
     if (objects && counts && pushed.heed()) {
-      clock.noteGuess(clock.nowNs() - PUSH_HEARD_WITHIN_NS);
+      clock.noteGuess(clock.guess().next(clock.nowNs() - PUSH_HEARD_WITHIN_NS));
     }
   }
 
@@ -265,7 +268,7 @@ public final class ClockKeeper {
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
         lean.errorNs(),
         clock.calendarSkewNs(),
-        clock.guessedAtNs());
+        clock.guess());
   }
 
   /** Probes come often, so these steps are small. None is made up after an absence. */
@@ -296,7 +299,9 @@ public final class ClockKeeper {
           behindNs - clock.stoppedNs() > SlewedClock.AGREEING_NS
               && claims.size() == 1
               && claims.values().stream().allMatch(claim -> claim.leapNs() > 0);
-      clock.noteGuess(isUnproved ? clock.nowNs() + behindNs : 0);
+      if (isUnproved) {
+        clock.noteGuess(clock.guess().next(clock.nowNs() + behindNs));
+      }
       keep(nowNs, ABSENCE_NS);
       clock.aimAt(clock.targetOffsetNs() + behindNs);
       errorNs = Math.max(errorNs, Math.min(behindNs, ERROR_AFTER_CATCHING_UP_NS));

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class ClockMemory {
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
-      long guessedAtNs) {}
+      @Nullable Guess guess) {}
 
   private final Context context;
   private final SlewedClock clock;
@@ -66,7 +67,7 @@ public final class ClockMemory {
               List<Saved> found = StoredRecords.read(bytes, Saved.class);
               saved = found.isEmpty() ? null : found.getFirst();
               if (saved != null) {
-                clock.remember(saved.clusterNs, saved.guessedAtNs);
+                clock.remember(saved.clusterNs, Objects.requireNonNullElse(saved.guess, Guess.NONE));
               }
               done.run();
             });
@@ -96,7 +97,7 @@ public final class ClockMemory {
               savedNs - context.wallNs(),
               uptime,
               context.monotonicNs(),
-              clock.guessedAtNs());
+              clock.guess());
       saving = true;
       context
           .disk()
@@ -127,7 +128,7 @@ public final class ClockMemory {
           errorNs,
           nowNs,
           context.wallNs(),
-          clock.guessedAtNs(),
+          clock.guess(),
           isRecent ? witnessedNs + sinceNs : 0,
           isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
     }
@@ -141,7 +142,7 @@ public final class ClockMemory {
   }
 
   private ClockVote voteFromMemory() {
-    long guessedAtNs = clock.guessedAtNs();
+    Guess guess = clock.guess();
     List<Witness> witnesses = witnesses();
     long wallNs = context.wallNs();
     long floorNs = saved == null ? 0 : saved.clusterNs;
@@ -152,24 +153,24 @@ public final class ClockMemory {
     }
     if (witnesses.isEmpty()) {
       return saved == null
-          ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guessedAtNs)
+          ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
           : new ClockVote(
-              hasRebooted(saved) ? Basis.REBOOTED : Basis.REMEMBERED,
+              hasRebooted(saved, byWallNs) ? Basis.REBOOTED : Basis.REMEMBERED,
               byWallNs,
               ERROR_NS,
               floorNs,
               wallNs,
-              guessedAtNs);
+              guess);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);
     if (middle.nowNs() - byWallNs <= middle.errorNs() + AGREEMENT_NS
         && best.stream().anyMatch(one -> bearsOut(one, byWallNs))) {
-      return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
+      return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
-    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guessedAtNs);
+    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess);
   }
 
   /**
@@ -200,13 +201,13 @@ public final class ClockMemory {
             .orElse(witness);
   }
 
-  /** An earlier release's file does not count, so that no upgrade makes a gap. */
-  private boolean hasRebooted(Saved before) {
+  /** A file of 0.1.0 names no boot. It is of an earlier one if it seems older than this. */
+  private boolean hasRebooted(Saved before, long byWallNs) {
     Uptime now = context.uptime();
-    return before.monotonicNs != 0
-        && before.uptime != null
-        && now != null
-        && !now.boot().equals(before.uptime.boot());
+    return now != null
+        && (before.uptime == null
+            ? byWallNs - before.clusterNs > now.elapsedNs()
+            : !now.boot().equals(before.uptime.boot()));
   }
 
   private List<Witness> witnesses() {

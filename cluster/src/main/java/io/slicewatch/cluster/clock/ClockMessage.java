@@ -34,7 +34,6 @@ public sealed interface ClockMessage extends Message {
    *
    * @param leanErrorNs what stamps must add to their bounds for a {@link Lean}
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
-   * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
    */
   record Reading(
       long bootId,
@@ -43,6 +42,6 @@ public sealed interface ClockMessage extends Message {
       long errorNs,
       long leanErrorNs,
       long calendarSkewNs,
-      long guessedAtNs)
+      Guess guess)
       implements ClockMessage {}
 }

@@ -6,7 +6,6 @@ package io.slicewatch.cluster.clock;
  * @param errorNs the most that this is wrong by, if its basis is right
  * @param floorNs cluster time has certainly been this late
  * @param wallNs the node's wall clock at the same moment
- * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
  *     the node cast before that. Otherwise 0
  * @param isBehindWitness whether the time that the node was given is provably earlier than that
@@ -17,12 +16,12 @@ public record ClockVote(
     long errorNs,
     long floorNs,
     long wallNs,
-    long guessedAtNs,
+    Guess guess,
     long witnessedNs,
     boolean isBehindWitness) {
   /** Makes the vote of a node whose clock is not set. */
-  ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, long guessedAtNs) {
-    this(basis, nowNs, errorNs, floorNs, wallNs, guessedAtNs, 0, false);
+  ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, Guess guess) {
+    this(basis, nowNs, errorNs, floorNs, wallNs, guess, 0, false);
   }
 
   /**

@@ -50,14 +50,14 @@ public interface ClusterClock {
   }
 
   /**
-   * The last time at which the cluster went on after an outage or a jump whose length no clock
-   * could tell, or 0. Any duration that spans it may be wrong.
+   * When the cluster last went on after an outage or a jump whose length no clock could tell.
+   * Any duration that spans it may be wrong.
    */
-  default long guessedAtNs() {
-    return 0;
+  default Guess guess() {
+    return Guess.NONE;
   }
 
-  /** A time up to which this node ran, and knew of no guess after a given one. It may be 0. */
+  /** A time that the cluster reached with no guess after a given one. It may be 0. */
   default long unguessedUntilNs(long lastGuessNs) {
     return 0;
   }

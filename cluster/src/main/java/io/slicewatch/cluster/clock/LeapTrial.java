@@ -33,7 +33,9 @@ final class LeapTrial {
     open = clock.leapNs() > 0;
     if (open && steadyNs - openedNs > LONGEST_NS) {
       // Of two clocks, one has jumped or the other has stopped. Time cannot go back on a guess.
-      clock.noteGuess(offsetsByNode.isEmpty() ? 0 : clock.nowNs());
+      if (!offsetsByNode.isEmpty()) {
+        clock.noteGuess(clock.guess().next(clock.nowNs()));
+      }
       clock.confirm(nowNs + clock.targetOffsetNs());
       open = false;
     }

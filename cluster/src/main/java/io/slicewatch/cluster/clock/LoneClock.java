@@ -49,12 +49,12 @@ final class LoneClock {
         runningAtNsByMachine.values().stream().filter(atNs -> atNs - sinceNs >= 0).count() > 1
             || runningAtNsByMachine.getOrDefault(machine, sinceNs - 1) - sinceNs >= 0;
     // One guess does for all the nodes that come back together.
-    if (isBorneOut || clock.guessedAtNs() > timeNs - (nowNs - sinceNs) - WAIT_NS) {
+    if (isBorneOut || clock.guess().atNs() > timeNs - (nowNs - sinceNs) - WAIT_NS) {
       return false;
     } else if (nowNs - sinceNs < WAIT_NS) {
       return true;
     }
-    clock.noteGuess(timeNs);
+    clock.noteGuess(clock.guess().nextAfterPause(timeNs));
     return false;
   }
 }

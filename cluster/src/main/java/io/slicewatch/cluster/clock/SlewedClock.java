@@ -83,7 +83,7 @@ public final class SlewedClock implements ClusterClock {
   private volatile NavigableMap<Long, Long> longestByUntilNs =
       new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
 
-  private long guessedAtNs;
+  private Guess guess = Guess.NONE;
   private long rememberedNs;
   private long rememberedGuessNs;
 
@@ -211,24 +211,26 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
-  public synchronized long guessedAtNs() {
-    return guessedAtNs;
+  public synchronized Guess guess() {
+    return guess;
   }
 
   @Override
   public synchronized long unguessedUntilNs(long lastGuessNs) {
-    return rememberedGuessNs <= lastGuessNs ? rememberedNs : 0;
+    return Math.max(
+        rememberedGuessNs <= lastGuessNs ? rememberedNs : 0,
+        guess.previousAtNs() <= lastGuessNs ? guess.sureUntilNs() : 0);
   }
 
   /** Takes the time, and the last guess, that an earlier process had got to. */
-  synchronized void remember(long timeNs, long guessNs) {
+  synchronized void remember(long timeNs, Guess last) {
     rememberedNs = timeNs;
-    rememberedGuessNs = guessNs;
-    noteGuess(guessNs);
+    rememberedGuessNs = last.atNs();
+    noteGuess(last);
   }
 
-  synchronized void noteGuess(long atNs) {
-    guessedAtNs = Math.max(guessedAtNs, atNs);
+  synchronized void noteGuess(Guess heard) {
+    guess = heard.atNs() > guess.atNs() ? heard : guess;
   }
 
   /** Cluster time less monotonic time, once the slewing is done. */

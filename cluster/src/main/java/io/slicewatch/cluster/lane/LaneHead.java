@@ -32,7 +32,8 @@ record LaneHead(
     LastTimes.@Nullable Stored lastTimes,
     Note.@Nullable Delay delays,
     @Nullable List<Placed> stretches,
-    long guessedAtNs) {
+    long guessedAtNs,
+    @Nullable List<Integer> returnedRefs) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

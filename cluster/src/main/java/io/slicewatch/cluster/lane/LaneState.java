@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -370,6 +371,7 @@ final class LaneState implements RecordSink {
       case Note.Delay more -> delays.add(more);
       case Note.DelayOver _ -> delays.clear();
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
+      case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -401,6 +403,7 @@ final class LaneState implements RecordSink {
     idleWeight -= idleWeightOf(source);
     source.phase = phase;
     source.gapId = gapId;
+    source.isBack &= source.hasOpenGap();
     source.sinceNs = sinceNs;
     source.phaseOffset = atOffset;
     openSources += source.ended() ? 0 : 1;
@@ -491,7 +494,8 @@ final class LaneState implements RecordSink {
         lastTimes.stored(),
         delays.all(),
         List.copyOf(stretches),
-        guessedAtNs);
+        guessedAtNs,
+        sources().stream().filter(source -> source.isBack).map(Source::ref).toList());
   }
 
   private static LaneState of(LaneHead head) {
@@ -505,6 +509,7 @@ final class LaneState implements RecordSink {
     state.delayedUntilNs = head.delayedUntilNs();
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
+    Set<Integer> returned = head.returnedRefs() == null ? Set.of() : Set.copyOf(head.returnedRefs());
     state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
@@ -529,6 +534,7 @@ final class LaneState implements RecordSink {
       }
       source.settledNs = s.settledNs();
       source.silentNs = s.silentNs();
+      source.isBack = returned.contains(s.ref());
       source.listing = s.listing();
       source.bookmark = s.bookmark();
       source.firstSequence = s.first();

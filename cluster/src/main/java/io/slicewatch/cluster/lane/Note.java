@@ -32,7 +32,8 @@ sealed interface Note {
           DelayOver.class,
           Silent.class,
           Rehosted.class,
-          Guessed.class);
+          Guessed.class,
+          Returned.class);
 
   /**
    * A source's first contact.
@@ -137,6 +138,9 @@ sealed interface Note {
 
   /** The last guess of the time that has been dealt with. See {@link TimeDoubts}. */
   record Guessed(long atNs) implements Note {}
+
+  /** Whether a source whose gap is still open has been heard again, and so is awaited. */
+  record Returned(int ref, boolean isBack) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -141,6 +141,8 @@ final class Registry {
       source = draft.state().source(ref);
       if (bringsNothingOld(hello)) {
         watch.promised(source, draft.state().floorNs(source), nowNs);
+      } else if (source.countsBack()) {
+        gaps.doubtCountingBack(source, hello.earliestNs());
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));

@@ -44,6 +44,9 @@ final class Source {
   long phaseOffset;
   long silentNs;
 
+  /** See {@link Note.Returned}. */
+  boolean isBack;
+
   // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
   // them.
   long promiseNs;
@@ -135,6 +138,11 @@ final class Source {
   /** What its last record says of the later ones. Their times are no earlier, but may be wrong. */
   long impliedPromiseNs() {
     return lastNs - 1 - Protocol.MAX_ERROR_NS;
+  }
+
+  /** Whether its times come from its host's monotonic clock, through an emitter or an agent. */
+  boolean countsBack() {
+    return ref < 0 ? !info.host().equals(Posts.HOST) : !info.ownTimes();
   }
 
   boolean ended() {

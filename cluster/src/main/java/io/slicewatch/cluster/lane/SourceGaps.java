@@ -75,6 +75,25 @@ final class SourceGaps {
     }
   }
 
+  /** Tells the next primary whether a source that has an open gap is awaited all the same. */
+  void noteReturn(Source source) {
+    if (source.hasOpenGap() && source.holdsFrontier != source.isBack) {
+      draft.note(new Note.Returned(source.ref(), source.holdsFrontier));
+    }
+  }
+
+  /**
+   * A new source dates its first events by counting back from now. If a guess of the time lies in
+   * between, they may truly have followed events that have later times.
+   */
+  void doubtCountingBack(Source source, long earliestNs) {
+    long untilNs = clock.guess().overlapUntilNs();
+    if (earliestNs <= untilNs) {
+      long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
+      stretch(source.info.name(), source.declarations.names, fromNs, untilNs, Gap.Reason.CLOCK);
+    }
+  }
+
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
     open(source, source.promiseNs + 1);
@@ -172,7 +191,7 @@ final class SourceGaps {
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
     // A cluster that has had to guess the time since is the one that contradicts the promise.
-    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guessedAtNs() > source.promiseNs;
+    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guess().atNs() > source.promiseNs;
     long sinceNs = keepsPromise ? Math.max(fromNs, source.promiseNs + 1) : fromNs;
     stretch(new Gap(source.gapId, source.info.name(), types, sinceNs, reason), untilNs);
   }

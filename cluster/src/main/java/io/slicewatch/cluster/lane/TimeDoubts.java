@@ -31,8 +31,8 @@ final class TimeDoubts {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;
-    if (newLane && services.clock().guessedAtNs() > 0) {
-      draft.note(new Note.Guessed(services.clock().guessedAtNs()));
+    if (newLane && services.clock().guess().atNs() > 0) {
+      draft.note(new Note.Guessed(services.clock().guess().atNs()));
     }
   }
 
@@ -43,7 +43,7 @@ final class TimeDoubts {
     }
     long nowNs = services.clock().nowNs();
     long commonNs = draft.state().frontier().commonNs();
-    long atNs = services.clock().guessedAtNs();
+    long atNs = services.clock().guess().atNs();
     if (atNs > draft.state().guessedAtNs()) {
       // If word of it was slow to come, the gap reaches back, and withdraws what it must.
       long untilNs = Math.min(nowNs, atNs + SETTLED_NS) + Protocol.MAX_AHEAD_NS;

@@ -63,10 +63,10 @@ final class Watch {
     this.majority = majority;
     this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
-      source.holdsFrontier = source.phase == Note.Phase.WATCHED;
+      source.holdsFrontier = source.phase == Note.Phase.WATCHED || source.isBack;
       source.awaitsReconnect = source.holdsFrontier;
       source.heardAtNs = -source.silentNs;
-      boolean hasReachedFloor = source.holdsFrontier && !source.isInArrears();
+      boolean hasReachedFloor = source.phase == Note.Phase.WATCHED && !source.isInArrears();
       source.promiseNs = hasReachedFloor ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
           Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
@@ -99,6 +99,7 @@ final class Watch {
     }
     source.heardAtNs = listenedNs;
     source.holdsFrontier = !source.ended();
+    gaps.noteReturn(source);
   }
 
   /** Takes a promise. One that is stuck in the past is as good as silence. */
@@ -179,6 +180,7 @@ final class Watch {
     if (silentForNs(source) > sourceWaitNs
         && listenedNs > Math.min(sourceWaitNs, SILENCE_STEP_NS)) {
       source.holdsFrontier = false;
+      gaps.noteReturn(source);
       if (!source.hasOpenGap()) {
         gaps.open(source);
       }

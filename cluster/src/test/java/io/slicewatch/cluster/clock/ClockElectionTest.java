@@ -92,10 +92,10 @@ class ClockElectionTest {
 
   private static ClockVote vote(Basis basis, long mistakeMs, long errorMs) {
     long nowNs = OFFSET_NS + mistakeMs * MS;
-    return new ClockVote(basis, nowNs, errorMs * MS, 0, nowNs, 0);
+    return new ClockVote(basis, nowNs, errorMs * MS, 0, nowNs, Guess.NONE);
   }
 
   private static ClockVote vote(long nowNs) {
-    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs, 0);
+    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs, Guess.NONE);
   }
 }

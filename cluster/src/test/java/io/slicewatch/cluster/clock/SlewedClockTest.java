@@ -35,9 +35,9 @@ class SlewedClockTest {
   @Test
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, Guess.NONE), 0);
     sleptNs = 1500 * MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, 0), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, Guess.NONE), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
   }
 
@@ -54,12 +54,12 @@ class SlewedClockTest {
   void aReadingThatWasHeldUpOneWayDoesNotMoveIt() {
     ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, 0), monotonicNs);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, Guess.NONE), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
       follower.read(
-          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, 0),
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, Guess.NONE),
           monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);

@@ -12,6 +12,7 @@ import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -60,6 +61,9 @@ final class Guesses implements Network.Observer {
   private long guessedAtNs;
   private long answeredNs;
 
+  /** How far cluster time was ahead of the truth then. */
+  private long aheadNs;
+
   /** Whether no node has had the time at some moment since a leader last gave it. */
   private boolean allLostTheTime;
 
@@ -81,12 +85,15 @@ final class Guesses implements Network.Observer {
     if (message instanceof ControlMessage.Heartbeat) {
       allLostTheTime |= cluster.hosts().stream().noneMatch(Guesses::hasTheTime);
     } else if (message instanceof ClockMessage.Reading reading) {
-      if (reading.guessedAtNs() > guessedAtNs) {
-        guessedAtNs = reading.guessedAtNs();
+      long nowAheadNs = reading.clusterNs() - world.trueTimeNs();
+      if (reading.guess().atNs() > guessedAtNs) {
+        guessedAtNs = reading.guess().atNs();
         allow(from.node());
+        allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
       }
       allLostTheTime = false;
       answeredNs = world.trueTimeNs();
+      aheadNs = nowAheadNs;
     }
   }
 
@@ -101,6 +108,21 @@ final class Guesses implements Network.Observer {
         allLostTheTime && (wasCutOff || lately(OUTAGES) > 1),
         () -> "no fault explains why node " + node + " had to guess the time");
     tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
+  }
+
+  /**
+   * If the guess has lost time, a newcomer's first events are dated too early by as much. Those
+   * that are then before the outage look just like the events of a newcomer that was cut off.
+   * And times and tags from before the guess may be too far ahead of it.
+   */
+  private void allowRefusals(long lostNs, long clusterNs) {
+    long outageNs =
+        strikes.reversed().stream().filter(one -> OUTAGES.contains(one.fault)).findFirst().orElseThrow().atNs;
+    long untilNs = world.trueTimeNs() - world.elapsedNs() + outageNs + lostNs;
+    tenants.forEach(tenant -> tenant.emitters().forEach(client -> client.allowLateStart(untilNs)));
+    if (lostNs > Protocol.MAX_AHEAD_NS) {
+      tenants.forEach(tenant -> tenant.history().noteTimeLost(world.trueTimeNs(), clusterNs));
+    }
   }
 
   private static boolean hasTheTime(Host host) {

@@ -30,7 +30,7 @@ public final class TrueTime {
         ClusterClock clock = agent.services().clock();
         long aheadNs = clock.nowNs() - cluster.world().trueTimeNs();
         Invariant.KEEPS_TRUE_TIME.require(
-            Math.abs(aheadNs) <= allowedNs || isInClockGap(clock.guessedAtNs(), verdicts),
+            Math.abs(aheadNs) <= allowedNs || isInClockGap(clock.guess().atNs(), verdicts),
             () -> "node %d is %d ms ahead of the truth".formatted(host.id(), aheadNs / 1_000_000));
       }
     }

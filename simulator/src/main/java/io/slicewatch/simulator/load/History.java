@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,6 +36,8 @@ public final class History {
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
   private boolean wrongNodeClocks;
+  private long guessedAtNs;
+  private long guessNs;
   private final BitSet givenUp = new BitSet();
   private final Set<String> suspended = new HashSet<>();
   private final Map<Integer, Long> answersNs = new HashMap<>();
@@ -51,7 +54,20 @@ public final class History {
 
   /** Whether a fault of its client excuses the cluster for never accepting an event. */
   public boolean mayBeLost(Emission emission) {
-    return mayBeLost.get(emission.serial());
+    return mayBeLost.get(emission.serial()) || isTooFarAhead(emission);
+  }
+
+  /** Whether its time or tag is over a second ahead of a time that was guessed too early. */
+  private boolean isTooFarAhead(Emission emission) {
+    long clusterNs = guessNs + Math.max(0, emission.happenedNs() - guessedAtNs);
+    return guessNs != 0
+        && Math.max(emission.readingNs(), emission.tag().timeNs()) - clusterNs > Protocol.MAX_AHEAD_NS;
+  }
+
+  /** At this true time, the cluster has guessed a time that is over a second behind. */
+  public void noteTimeLost(long trueNs, long clusterNs) {
+    guessedAtNs = trueNs;
+    guessNs = clusterNs;
   }
 
   /** The true time at which a newcomer first heard from the cluster, and otherwise 0. */

@@ -302,8 +302,12 @@ final class LaneRig implements Log {
 
     /** Reconnects, as a source whose records before this one have been acknowledged. */
     void resume(long sequence) {
+      resume(sequence, nowNs());
+    }
+
+    void resume(long sequence, long earliestNs) {
       acknowledged = sequence;
-      reconnect(nowNs());
+      reconnect(earliestNs);
     }
 
     void reconnectAsVersion2() {

@@ -1,0 +1,30 @@
+package io.slicewatch.cluster.clock;
+
+/**
+ * The cluster's last guess of the time. Every node hears of it, and keeps it on disk.
+ *
+ * @param atNs the time that was guessed, or 0 if there has been no guess
+ * @param previousAtNs the same for the guess before
+ * @param sureUntilNs a time that the cluster had reached after that guess and before this, or 0
+ * @param overlapUntilNs time may have come back behind, so that counting back from now to a moment
+ *     in the outage gives a time that was used before it. Those times end here. It may be 0
+ */
+public record Guess(long atNs, long previousAtNs, long sureUntilNs, long overlapUntilNs) {
+  public static final Guess NONE = new Guess(0, 0, 0, 0);
+
+  /** The next guess, by a clock that has run on and is not behind. */
+  Guess next(long nowNs) {
+    return new Guess(nowNs, atNs, 0, overlapUntilNs);
+  }
+
+  /** The next guess, by a clock that may have been paused. */
+  Guess nextAfterPause(long nowNs) {
+    return new Guess(nowNs, atNs, 0, Math.max(overlapUntilNs, nowNs));
+  }
+
+  /** The next guess, after every node was down. The time that they last saved may be 0. */
+  Guess nextAfterOutage(long nowNs, long savedNs) {
+    long usedNs = savedNs == 0 ? nowNs : savedNs + ClockMemory.OLDEST_SAVE_NS;
+    return new Guess(nowNs, atNs, savedNs, Math.max(overlapUntilNs, usedNs));
+  }
+}

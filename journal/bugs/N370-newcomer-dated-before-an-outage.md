@@ -1,0 +1,21 @@
+# N370: a newcomer's events were put before an outage that they followed
+
+State: fixed
+
+**Found by** a model that traced [N250](N250-newcomer-late-after-a-guess.md), with a scripted run of the simulator. It was not tried on real processes.
+
+**How it showed.** A door was locked, and every machine lost power. An application started in the outage, and unlocked it. The machines came back with their wall clocks behind, as after a flat battery, and no emitter had run on.
+The unlock was dated before the lock, so opening the door was a false violation. That happened whether the unlock was accepted or refused as late.
+
+**Cause.** A new source dates its first events by counting back from the cluster's time. The gap for a guess held only the types of rules that measure time, on the view that lost time changes no order. It does for events that are counted back across it.
+
+**Fix.** A guess now says where the times that were used before the outage end: 2.5 s after the latest that any node had saved (`Guess`). A new emitter, or an agent's new log, that may bring events from before then gets a `clock` gap of its types.
+The gap starts no earlier than what the lane has not judged, if any of that stretch is left. What is earlier is late, and withdraws by its keys as before. A clock that may have been paused counts like an outage, up to the guess.
+
+A gap for every newcomer that began before the guess was simpler. But it would have put all rules in doubt whenever applications boot faster than the cluster, though every wall clock is right.
+
+**Test.** `NewcomerAfterAGuessTest`, which also demands no such gap when the wall clocks are right.
+
+**Cost.** Clock readings, heartbeats and the file `clock` have three more numbers.
+
+**Left.** Nothing that can be known. If the guess is *ahead*, the events of a source that started before the outage, and was cut off until after it, are dated too late. They look just like those of one that started in it.
