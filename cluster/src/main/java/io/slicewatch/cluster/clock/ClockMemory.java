@@ -67,7 +67,8 @@ public final class ClockMemory {
               List<Saved> found = StoredRecords.read(bytes, Saved.class);
               saved = found.isEmpty() ? null : found.getFirst();
               if (saved != null) {
-                clock.remember(saved.clusterNs, Objects.requireNonNullElse(saved.guess, Guess.NONE));
+                clock.remember(
+                    saved.clusterNs, Objects.requireNonNullElse(saved.guess, Guess.NONE));
               }
               done.run();
             });
@@ -93,11 +94,7 @@ public final class ClockMemory {
       long savedNs = clock.nowNs();
       saved =
           new Saved(
-              savedNs,
-              savedNs - context.wallNs(),
-              uptime,
-              context.monotonicNs(),
-              clock.guess());
+              savedNs, savedNs - context.wallNs(), uptime, context.monotonicNs(), clock.guess());
       saving = true;
       context
           .disk()

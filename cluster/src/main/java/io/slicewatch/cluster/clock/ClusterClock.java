@@ -50,8 +50,8 @@ public interface ClusterClock {
   }
 
   /**
-   * When the cluster last went on after an outage or a jump whose length no clock could tell.
-   * Any duration that spans it may be wrong.
+   * When the cluster last went on after an outage or a jump whose length no clock could tell. Any
+   * duration that spans it may be wrong.
    */
   default Guess guess() {
     return Guess.NONE;

@@ -509,7 +509,8 @@ final class LaneState implements RecordSink {
     state.delayedUntilNs = head.delayedUntilNs();
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
-    Set<Integer> returned = head.returnedRefs() == null ? Set.of() : Set.copyOf(head.returnedRefs());
+    Set<Integer> returned =
+        head.returnedRefs() == null ? Set.of() : Set.copyOf(head.returnedRefs());
     state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());

@@ -54,7 +54,8 @@ class SlewedClockTest {
   void aReadingThatWasHeldUpOneWayDoesNotMoveIt() {
     ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, Guess.NONE), monotonicNs);
+    follower.read(
+        new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, Guess.NONE), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;

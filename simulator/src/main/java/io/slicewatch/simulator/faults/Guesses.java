@@ -112,12 +112,16 @@ final class Guesses implements Network.Observer {
 
   /**
    * If the guess has lost time, a newcomer's first events are dated too early by as much. Those
-   * that are then before the outage look just like the events of a newcomer that was cut off.
-   * And times and tags from before the guess may be too far ahead of it.
+   * that are then before the outage look just like the events of a newcomer that was cut off. And
+   * times and tags from before the guess may be too far ahead of it.
    */
   private void allowRefusals(long lostNs, long clusterNs) {
     long outageNs =
-        strikes.reversed().stream().filter(one -> OUTAGES.contains(one.fault)).findFirst().orElseThrow().atNs;
+        strikes.reversed().stream()
+            .filter(one -> OUTAGES.contains(one.fault))
+            .findFirst()
+            .orElseThrow()
+            .atNs;
     long untilNs = world.trueTimeNs() - world.elapsedNs() + outageNs + lostNs;
     tenants.forEach(tenant -> tenant.emitters().forEach(client -> client.allowLateStart(untilNs)));
     if (lostNs > Protocol.MAX_AHEAD_NS) {

@@ -147,7 +147,9 @@ public final class EmitterClient implements Client {
 
   /** Excuses the loss of what it emitted until a true time, if it has never been in contact. */
   public void allowLateStart(long untilNs) {
-    kept.stream().filter(one -> newcomer && one.happenedNs() <= untilNs).forEach(history::allowLoss);
+    kept.stream()
+        .filter(one -> newcomer && one.happenedNs() <= untilNs)
+        .forEach(history::allowLoss);
   }
 
   /** Drops its next events, whose keys the cluster is then told. */

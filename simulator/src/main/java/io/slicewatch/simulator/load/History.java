@@ -61,7 +61,8 @@ public final class History {
   private boolean isTooFarAhead(Emission emission) {
     long clusterNs = guessNs + Math.max(0, emission.happenedNs() - guessedAtNs);
     return guessNs != 0
-        && Math.max(emission.readingNs(), emission.tag().timeNs()) - clusterNs > Protocol.MAX_AHEAD_NS;
+        && Math.max(emission.readingNs(), emission.tag().timeNs()) - clusterNs
+            > Protocol.MAX_AHEAD_NS;
   }
 
   /** At this true time, the cluster has guessed a time that is over a second behind. */
