@@ -19,8 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Posts without times, on their way from a node's port to their verdicts. */
 class PostedTimesTest {
@@ -31,9 +35,16 @@ class PostedTimesTest {
       event capture(id: key)
       event close(id: key)
       event use(id: key)
+      event lock(id: key)
+      event unlock(id: key)
+      event enter(id: key)
       rule stays_closed per id {
         state start  { on close -> closed }
         state closed { on use fail "used after close" -> done }
+      }
+      rule stays_locked per id {
+        state start  { on lock -> locked }
+        state locked { on enter fail "entered" -> done  on unlock -> done }
       }
       rule settled per id {
         state start { on hold -> open  on capture fail "no hold" }
@@ -223,6 +234,152 @@ class PostedTimesTest {
     assertThat(verdicts()).contains("a inconclusive");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost) {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    run(1000);
+    bystander().pause();
+    run(6000);
+    Posted retry = event("pay", "capture", "a");
+    refuse(0, (hasKeys ? retry : new Posted(RULES).keyless("pay", "capture")).unnumbered());
+    if (othersPost) {
+      post(0, event("auth", "hold", "c").event("auth", "capture", "c").unnumbered());
+    }
+    cluster.hosts().forEach(Host::resume);
+    run(40_000);
+
+    assertThat(violations()).isEqualTo(hasKeys ? List.of("b not captured") : List.of());
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @Test
+  void aSecondRefusalUnderTheSameNumberIsAGapToo() {
+    for (String key : List.of("a", "b")) {
+      post(0, event("auth", "hold", key).unnumbered());
+      run(100);
+      refuse(new Posted(RULES).keyless("pay", "capture").numbered(0));
+      run(100);
+    }
+    run(8000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive", "b inconclusive");
+  }
+
+  /** The source's order is lock, unlock, enter, and only the unlock is refused. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 10, false",
+    "10, 5, 20, false",
+    "0, 10, 10, false",
+    "0, 10, 10, true",
+    "0, 10, 5, false",
+    "0, 10, 5, true",
+    "0, 0, 0, false",
+    "0, 0, 0, true"
+  })
+  void aRefusedEventKeepsItsPlaceInItsSourcesOrder(
+      long firstMs, long refusedMs, long nextMs, boolean isInOnePost) {
+    int sources = 12;
+    for (int i = 0; i < sources; i++) {
+      String key = "k" + i;
+      long startNs = nowNs() + 500 * MS;
+      Post.OwnTimes times = new Post.OwnTimes(0, startNs - 1, false);
+      Posted first = timed(new Posted(RULES), key, "lock", startNs + firstMs * MS, false);
+      post(0, first.as(Post.Numbering.CLIENT, 1, 0, times));
+      Posted wrong = timed(new Posted(RULES), key, "unlock", startNs + refusedMs * MS, true);
+      if (isInOnePost) {
+        timed(wrong, key, "enter", startNs + nextMs * MS, false);
+      }
+      refuse(0, wrong.as(Post.Numbering.CLIENT, 1, 1, times));
+      Posted next = timed(new Posted(RULES), key, "enter", startNs + nextMs * MS, false);
+      post(0, next.as(Post.Numbering.CLIENT, 1, 1, new Post.OwnTimes(0, Post.ABSENT, true)));
+    }
+    run(8000);
+
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.message().equals("entered"))
+        .hasSize(sources)
+        .noneMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void aRefusedBacklogOfASilentSourceKeepsItsSilenceInDoubt() {
+    post(0, promise(nowNs(), false));
+    post(0, event("auth", "hold", "a").unnumbered());
+    run(45_000);
+    refuse(0, keylessCapture(Post.ABSENT).as(Post.Numbering.CLIENT, 1, 0, times(nowNs(), false)));
+    post(0, promise(nowNs(), true));
+    run(5000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusedEventMayBeAheadByItsOwnTimeOrItsTag(boolean hasOwnTime) {
+    long heldNs = nowNs() + 600 * MS;
+    Posted hold = timed(new Posted(RULES), "a", "hold", heldNs, false);
+    post(0, hold.as(Post.Numbering.CLIENT, 1, 0, times(Post.ABSENT, true)));
+    refuse(
+        0,
+        hasOwnTime
+            ? keylessCapture(Post.ABSENT).as(Post.Numbering.CLIENT, 1, 0, times(Post.ABSENT, true))
+            : keylessCapture(heldNs).unnumbered());
+    run(8000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterRefusalOfTheSameSourceWithdrawsNothing(boolean isFromTheFuture) {
+    long startNs = nowNs() + 100 * MS;
+    List<String> types = List.of("lock", "unlock", "enter");
+    Post.OwnTimes times = new Post.OwnTimes(0, startNs + 10 * MS, false, types);
+    Posted first = timed(new Posted(RULES), "a", "lock", startNs - MS, false);
+    post(0, timed(first, "a", "enter", startNs, false).as(Post.Numbering.CLIENT, 1, 0, times));
+    run(750);
+    long unlockedNs = startNs + (isFromTheFuture ? 3_600_000 : 20) * MS;
+    Post unlock =
+        timed(new Posted(RULES), "a", "unlock", unlockedNs, !isFromTheFuture)
+            .as(Post.Numbering.CLIENT, 1, 2, times);
+    if (isFromTheFuture) {
+      assertThat(post(0, unlock).refused()).hasSize(1);
+    } else {
+      refuse(0, unlock);
+    }
+    run(40_000);
+
+    assertThat(violations()).containsExactly("a entered");
+    assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
+  }
+
+  private long nowNs() {
+    return post(0, event("clock", "use", "now").unnumbered()).tagNs();
+  }
+
+  private static Posted keylessCapture(long tagNs) {
+    return new Posted(RULES).keyless("pay", "capture", tagNs);
+  }
+
+  private static Post.OwnTimes times(long promiseNs, boolean closes) {
+    return new Post.OwnTimes(0, promiseNs, closes, List.of("capture"));
+  }
+
+  private static Post promise(long promiseNs, boolean closes) {
+    Post.Part part =
+        new Post.Part("pay", Post.Numbering.CLIENT, 1, 0, times(promiseNs, closes), List.of());
+    return new Post(List.of(RULES.event("capture")), List.of(part), new byte[0], null);
+  }
+
+  private static Posted timed(Posted post, String key, String type, long timeNs, boolean isWrong) {
+    return post.line("source-" + key, type, key, timeNs, Post.ABSENT, isWrong);
+  }
+
   @Test
   void aRefusalOutlivesAFailover() {
     post(0, event("pay", "hold", "a").unnumbered());
@@ -246,6 +403,35 @@ class PostedTimesTest {
     run(6000);
 
     assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  @Test
+  void aSlowPostAtTheEndOfADelayedGapIsNotLate() {
+    post(0, event("auth", "hold", "first").event("auth", "capture", "first").unnumbered());
+    bystander().pause();
+    run(6000);
+    cluster.hosts().forEach(Host::resume);
+    post(0, event("auth", "hold", "second").event("auth", "capture", "second").unnumbered());
+    run(2000);
+    long endNs = gaps().mapToLong(Verdict.Gap::untilNs).max().orElseThrow();
+    while (nowNs() < endNs - 650 * MS) {
+      run(20);
+    }
+    Host node = bystander();
+    long arrivedNs = node.monotonicNs();
+    node.pause();
+    run(750);
+    node.resume();
+    Post hold = event("auth", "hold", "a").unnumbered();
+    submit(node, new PostDesk.Submit(hold, false, false, arrivedNs, node.monotonicNs()));
+    run(8000);
+
+    assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
+    assertThat(verdicts()).anyMatch(verdict -> verdict.startsWith("a "));
+  }
+
+  private Stream<Verdict.Gap> gaps() {
+    return subscriber.verdicts().stream().flatMap(verdict -> verdict.gaps().stream());
   }
 
   @Test
@@ -289,8 +475,12 @@ class PostedTimesTest {
   }
 
   private void refuse(Post post) {
-    long nowNs = world.host(1).monotonicNs();
-    assertThat(submit(world.host(1), new PostDesk.Submit(post, true, false, nowNs, nowNs)))
+    refuse(1, post);
+  }
+
+  private void refuse(int node, Post post) {
+    long nowNs = world.host(node).monotonicNs();
+    assertThat(submit(world.host(node), new PostDesk.Submit(post, true, false, nowNs, nowNs)))
         .isInstanceOf(Post.Noted.class);
   }
 

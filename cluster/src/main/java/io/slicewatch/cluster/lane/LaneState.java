@@ -54,6 +54,7 @@ final class LaneState implements RecordSink {
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
+  private KeyOwners keyOwners = new KeyOwners();
   private Note.Voters voters = Note.Voters.UNKNOWN;
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private LaneFrontier frontier;
@@ -191,6 +192,10 @@ final class LaneState implements RecordSink {
 
   Receipts receipts() {
     return receipts;
+  }
+
+  KeyOwners keyOwners() {
+    return keyOwners;
   }
 
   /** See {@link Note.Guessed}. */
@@ -391,6 +396,7 @@ final class LaneState implements RecordSink {
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
+      case Note.Claimed claimed -> keyOwners.add(claimed);
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -495,6 +501,7 @@ final class LaneState implements RecordSink {
         delays.all(),
         List.copyOf(stretches),
         guessedAtNs,
+        keyOwners.stored(),
         sources().stream().filter(source -> source.isBack).map(Source::ref).toList());
   }
 
@@ -516,6 +523,9 @@ final class LaneState implements RecordSink {
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
     state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
+    if (head.keyOwners() != null) {
+      state.keyOwners = new KeyOwners(head.keyOwners());
+    }
     if (head.delays() != null) {
       state.delays.add(head.delays());
     }

@@ -33,6 +33,7 @@ sealed interface Note {
           Silent.class,
           Rehosted.class,
           Guessed.class,
+          Claimed.class,
           Returned.class);
 
   /**
@@ -138,6 +139,9 @@ sealed interface Note {
 
   /** The last guess of the time that has been dealt with. See {@link TimeDoubts}. */
   record Guessed(long atNs) implements Note {}
+
+  /** The first source of an idempotency key. See {@link KeyClaims}. */
+  record Claimed(long key, int source) implements Note {}
 
   /** Whether a source whose gap is still open has been heard again, and so is awaited. */
   record Returned(int ref, boolean isBack) implements Note {}

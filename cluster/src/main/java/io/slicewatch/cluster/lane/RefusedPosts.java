@@ -55,7 +55,7 @@ final class RefusedPosts {
         .unsettled()
         .fromNsByType()
         .forEach((type, fromNs) ->
-            stretch(Posts.HOST, List.of(type), fromNs, nowNs + Protocol.MAX_AHEAD_NS));
+            stretch(gapOf(0, Posts.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
     noteUnsettled();
   }
 
@@ -72,8 +72,17 @@ final class RefusedPosts {
     }
     RefusedPost refused =
         new RefusedPost(
-            post, skipping, List.copyOf(skipped), promisedNs(post), draft.lostNs(), nowNs);
-    if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
+            post,
+            sourceOf(post),
+            skipping,
+            List.copyOf(skipped),
+            promisedNs(post),
+            draft.lostNs(),
+            nowNs);
+    if (refused.openGapId != 0) {
+      // The source's next post may end that gap, and release what it held back.
+      log(refused);
+    } else if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }
     while (isFull()) {
@@ -82,16 +91,31 @@ final class RefusedPosts {
     noteUnsettled();
   }
 
-  /** A time that the events of a source with its own times are later than, unless they are late. */
+  /**
+   * A time that the events of a source with its own times are later than, unless they are late. The
+   * frontier has left a silent source behind, so it says nothing of that one's.
+   */
   private long promisedNs(Post post) {
-    Source known = draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+    Source known = sourceOf(post);
+    if (known != null && known.hasOpenGap()) {
+      return known.sinceNs - 1;
+    }
     List<String> types = post.schemas().stream().map(EventSchema::name).toList();
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
 
-  /** A node sends a post again if its answer is slow. */
+  private @Nullable Source sourceOf(Post post) {
+    return draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+  }
+
+  /**
+   * A node sends a post again if its answer is slow. Only the node's own numbers show that, since a
+   * client that gives up on a post uses its numbers again.
+   */
   private static boolean isRepeat(RefusedPost post, RefusedPost other) {
-    return post.first.equals(other.first) && post.counts().equals(other.counts());
+    return post.first.numbering() == Post.Numbering.NODE
+        && post.first.equals(other.first)
+        && post.counts().equals(other.counts());
   }
 
   private boolean isFull() {
@@ -106,6 +130,16 @@ final class RefusedPosts {
     return waiting.size() > MAX_WAITING_POSTS
         || events > MAX_WAITING_EVENTS
         || keyBytes > MAX_WAITING_KEY_BYTES;
+  }
+
+  /** Takes a post with its own times that is being accepted, from one of its lines on. */
+  void precede(Post post, int fromLine) {
+    if (!waiting.isEmpty()) {
+      List<Event> events = RefusedPost.eventsOf(post);
+      List<Event> fresh = events.subList(fromLine, events.size());
+      long promisedNs = promisedNs(post);
+      waiting.forEach(refused -> refused.precede(post.parts().getFirst(), fresh, promisedNs));
+    }
   }
 
   /**
@@ -181,11 +215,14 @@ final class RefusedPosts {
     long count = post.events.values().stream().mapToLong(Span::count).sum();
     if (count > Stretch.MOST_KEYED_DROPS) {
       post.types().forEach(type -> intake.noteUse(type, post.fromNs));
-      gaps.massLoss(source, List.copyOf(post.types()), count, post.fromNs, post.untilNs);
+      gaps.massLoss(
+          gapOf(post.openGapId, source, List.copyOf(post.types()), post.fromNs),
+          count,
+          post.untilNs);
       return;
     }
     if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
-      stretch(source, post.skippedTypes, post.fromNs, post.untilNs);
+      stretch(gapOf(post.openGapId, source, post.skippedTypes, post.fromNs), post.untilNs);
     }
     Set<String> keyless = new TreeSet<>();
     Span unplaced = null;
@@ -193,7 +230,7 @@ final class RefusedPosts {
     for (Map.Entry<Event, Span> entry : post.events.entrySet()) {
       Event event = entry.getKey();
       Span span = entry.getValue();
-      if (event.keys() == null || span.errorNs() > Protocol.MAX_ERROR_NS) {
+      if (event.keys() == null || Math.max(span.earlyNs(), span.lateNs()) > Protocol.MAX_ERROR_NS) {
         keyless.add(event.type());
         unplaced = unplaced == null ? span : unplaced.with(span);
       } else {
@@ -201,7 +238,9 @@ final class RefusedPosts {
       }
     }
     if (unplaced != null) {
-      stretch(source, List.copyOf(keyless), unplaced.fromNs(), unplaced.untilNs());
+      stretch(
+          gapOf(post.openGapId, source, List.copyOf(keyless), unplaced.fromNs()),
+          unplaced.untilNs());
     }
     keyedBySource.forEach(this::logKeys);
   }
@@ -223,13 +262,24 @@ final class RefusedPosts {
         draft.refused(
             LaneSource.PASSING,
             new RefusedEvent(
-                sequence++, true, placeNs, span.timeNs(), span.errorNs(), schema, keys));
+                sequence++,
+                true,
+                placeNs,
+                span.timeNs(),
+                span.earlyNs(),
+                span.lateNs(),
+                schema,
+                keys));
       }
     }
   }
 
-  private void stretch(String source, List<String> types, long fromNs, long untilNs) {
-    types.forEach(type -> intake.noteUse(type, fromNs));
-    gaps.stretch(source, types, fromNs, untilNs, Gap.Reason.MALFORMED);
+  private static Gap gapOf(long openGapId, String source, List<String> types, long fromNs) {
+    return new Gap(openGapId, source, types, fromNs, Gap.Reason.MALFORMED);
+  }
+
+  private void stretch(Gap gap, long untilNs) {
+    gap.types().forEach(type -> intake.noteUse(type, gap.fromNs()));
+    gaps.stretch(gap, untilNs);
   }
 }
