@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A gap that starts behind what has been judged withdraws violations, so none does needlessly. */
 class GapEdgesTest {
-  private static final RuleSet RULES = RuleSet.compile("event tick(id: key)");
+  private static final RuleSet RULES = RuleSet.compile("event tick(id: key) event login(id: key)");
 
   private final LaneRig rig = new LaneRig();
 
@@ -76,6 +76,27 @@ class GapEdgesTest {
             stretch -> assertThat(stretch.gap().fromNs()).isEqualTo(promiseNs + 1));
   }
 
+  @Test
+  void aSlowUploadIsAGapForItsOwnTypesAndKeysAndMakesNobodyAwaitRetries() {
+    rig.run(3000);
+    Post slow = new Posted(RULES).event("", "login", "slow").unnumbered();
+    long nowNs = rig.nowNs();
+    send(slow.with(slow.parts(), new Post.Arrival(nowNs - 1500 * MS, nowNs, 0, 1490 * MS)));
+    Post prompt = new Posted(RULES).event("", "tick", "prompt").as(Post.Numbering.NODE, 9, 0, null);
+    send(prompt.with(prompt.parts(), new Post.Arrival(rig.nowNs(), rig.nowNs(), 0)));
+    rig.run(500);
+
+    assertThat(rig.transcript).containsExactly("Stretch", "slow", "Narrowed", "prompt");
+    Gap gap = ((GapNotice.Stretch) rig.notices.getFirst()).gap();
+    assertThat(gap.types()).containsExactly("login");
+    assertThat(gap.fromNs()).isEqualTo(nowNs - 1500 * MS);
+  }
+
+  private void send(Post post) {
+    rig.post(post);
+    rig.run(200);
+  }
+
   private void retire() {
     rig.run(3000);
     rig.tell(new LaneMessage.Retire(Set.of("shop"), null));
@@ -87,7 +108,6 @@ class GapEdgesTest {
     List<Post.Line> lines = post.parts().stream().flatMap(part -> part.lines().stream()).toList();
     Post.Part log = new Post.Part("shop", Post.Numbering.CLIENT, 1, 0, times, lines);
     Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), null, null);
-    rig.post(new Post(List.of(RULES.event("tick")), List.of(log), post.values(), null, relay));
-    rig.run(200);
+    send(new Post(List.of(RULES.event("tick")), List.of(log), post.values(), null, relay));
   }
 }
