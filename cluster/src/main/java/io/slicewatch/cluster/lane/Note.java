@@ -33,7 +33,8 @@ sealed interface Note {
           Silent.class,
           Rehosted.class,
           Guessed.class,
-          Claimed.class);
+          Claimed.class,
+          Returned.class);
 
   /**
    * A source's first contact.
@@ -141,6 +142,9 @@ sealed interface Note {
 
   /** The first source of an idempotency key. See {@link KeyClaims}. */
   record Claimed(long key, int source) implements Note {}
+
+  /** Whether a source whose gap is still open has been heard again, and so is awaited. */
+  record Returned(int ref, boolean isBack) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {
