@@ -106,8 +106,11 @@ final class StoredForms {
     int failures = forms.stream().mapToInt(form -> KEYS * form.failures).sum();
     List<String> found = eventually(this::verdictsOfOwnKeys, all -> all.size() >= failures);
     for (Form form : forms) {
-      // The first release may have overlooked a trigger, whose round would still be open.
-      boolean isUnsure = isFirstRelease && form.name.startsWith("settled");
+      // The first release may have overlooked a trigger, whose round would still be open, or a
+      // child's `until`.
+      boolean isUnsure =
+          isFirstRelease
+              && (form.name.startsWith("settled") || form.name.startsWith("banned_child"));
       assertThat(found)
           .filteredOn(verdict -> verdict.startsWith(form.name + " "))
           .as(form.name)

@@ -19,6 +19,9 @@ public final class Caveats implements VerdictSink {
   private static final String UNSEEN_ROUND =
       "upgrade: release 0.1.0 ignored a trigger after the first outcome, so this event may be the"
           + " outcome of a new round";
+  private static final String UNSEEN_LIFT =
+      "upgrade: release 0.1.0 forgot some events of an `until`, so this ban may have been lifted"
+          + " for this binding";
   private static final String MISREAD =
       "upgrade: release 0.1.0 ignored some events that this form now heeds. A key that had one just"
           + " before this time may fail with no verdict, or with a later one";
@@ -77,8 +80,16 @@ public final class Caveats implements VerdictSink {
       return UNCOUNTED;
     } else if (violation.rule().oldText() && isOf(violation, rule -> lingered(rule, violation))) {
       return LINGERED;
+    } else if (!failsAsFirstReleaseLeftIt(violation)) {
+      return null;
+    } else if (isOf(violation, FirstRelease::mayHaveUnseenLift)) {
+      return UNSEEN_LIFT;
     }
-    return mayEndUnseenRound(violation) ? UNSEEN_ROUND : null;
+    // A round that is older than its deadline has failed unreported, so the violation is true.
+    long afterNs = violation.timeNs() - engine.firstReleaseCutNs();
+    return isOf(violation, rule -> FirstRelease.mayHaveUnseenRound(rule, afterNs))
+        ? UNSEEN_ROUND
+        : null;
   }
 
   private static boolean lingered(RuleVersion rule, Verdict violation) {
@@ -88,16 +99,17 @@ public final class Caveats implements VerdictSink {
         && rule.lingers(violation.timeNs(), step.from(), event);
   }
 
-  /** A round that is older than its deadline has failed unreported, so the violation is true. */
-  private boolean mayEndUnseenRound(Verdict violation) {
-    List<Evidence> steps = violation.evidence();
+  /** Whether an event fails in a state that 0.1.0 entered. A dropped event enters none. */
+  private boolean failsAsFirstReleaseLeftIt(Verdict violation) {
     long cutNs = engine.firstReleaseCutNs();
+    List<Evidence> steps = violation.evidence();
     return cutNs != Engine.BEGINNING
-        && steps.size() > 1
-        && steps.get(steps.size() - 2).timeNs() <= cutNs
         && steps.getLast() instanceof Evidence.Event
-        && isOf(
-            violation, rule -> FirstRelease.mayHaveUnseenRound(rule, violation.timeNs() - cutNs));
+        && steps.reversed().stream()
+            .skip(1)
+            .filter(step -> !step.to().isEmpty())
+            .limit(1)
+            .anyMatch(step -> step.timeNs() <= cutNs);
   }
 
   /** Whether a verdict may be of such a version. A text that was applied again has several. */

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What the instances of release 0.1.0 do not tell. It ran the outline of a one-line form, and two
+ * What the instances of release 0.1.0 do not tell. It ran the outline of a one-line form, and three
  * outlines forget what the exact machine needs.
  *
  * <ul>
  *   <li>After an outcome, {@code followed by ... never both} ignored a new trigger, so a round may
  *       be open unseen.
+ *   <li>{@code no ... after ... until} kept nothing of a child's {@code until}, and ignored one
+ *       that also failed. So a ban may have been lifted unseen.
  *   <li>{@code at most N times} stopped counting at N. Such a count is a lower bound, so under a
  *       higher limit any event may be one too many. A restore moves the instance to extra states.
  * </ul>
@@ -25,6 +27,8 @@ public final class FirstRelease {
 
   private static final int WAITING = 1;
   private static final int STATES_WITH_ROUNDS = 4;
+
+  private static final int FORBIDDEN = 1;
 
   private static final int COUNTING = 1;
   private static final int PERHAPS = 2;
@@ -57,6 +61,17 @@ public final class FirstRelease {
         && outline.states().size() == STATES_WITH_ROUNDS
         && outline.states().get(WAITING).name().equals("waiting")
         && afterNs <= rule.timer(WAITING).durationNs();
+  }
+
+  /** Whether 0.1.0 may have overlooked the end of a ban that it left in force. */
+  public static boolean mayHaveUnseenLift(RuleVersion rule) {
+    Rule outline = rule.written().outline();
+    if (outline == null || !outline.states().get(FORBIDDEN).name().equals("forbidden")) {
+      return false;
+    }
+    return rule.written().states().get(FORBIDDEN).on().stream()
+        .anyMatch(line ->
+            line.target() > FORBIDDEN || (line.target() == Line.DONE && line.failure() != null));
   }
 
   /**
