@@ -218,6 +218,9 @@ final class Edges {
         !doubt.drops.isEmpty()
             && (doubt.isAstray() || event.earliestNs() < doubt.straying.latestNs());
     step.run();
+    if (hasRival && doubt.row().isLive()) {
+      cause = join(cause, sinceEarliest(event));
+    }
     if (followsDrop) {
       doubt.reported &= !doubt.hasOnePlainWorld();
       doubt.blur(shape.mask(trigger), null);
@@ -263,7 +266,15 @@ final class Edges {
     return cases.marker.isNeeded() ? allowed(cases.doubtFromNs(binding, timeNs), timeNs) : null;
   }
 
-  /** The same for an instance that no row shows, and that is as old as the rule lets it be. */
+  /**
+   * The hidden events that may have come after an event, though before its stamp. They may have met
+   * the instance that it opens, and a rival that the rows ignored may have met what they left.
+   */
+  @Nullable Cause sinceEarliest(Occasion.Event event) {
+    return cases.marker.isNeeded() ? allowed(event.earliestNs(), event.timeNs()) : null;
+  }
+
+  /** As {@link #bearingOn}, for an instance that no row shows, and that is as old as the rule lets it be. */
   private @Nullable Cause bearingOnOtherOrders(Binding binding, long timeNs) {
     Cause own = bearingOn(binding, timeNs);
     if (cases.presumption.isExact() || isMinted(cases.rowOf(binding))) {

@@ -223,7 +223,7 @@ final class Tracker {
         hasRival
             && (isPartialWriter
                 ? marker.isNeeded() && marker.wantsPartial(trigger)
-                : edges.bearingOn(binding, timeNs) != null);
+                : edges.bearingOn(binding, timeNs) != null || edges.sinceEarliest(event) != null);
     if (event.route().isReader()) {
       if (cases.concern(binding)) {
         read(cases.peek(binding, timeNs, event.errorNs()), event);

@@ -5,10 +5,8 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,12 +116,12 @@ class CoincidencesTest extends StampedScenarios {
   }
 
   /** Only a, the gap's b, and c in that order spare it. Without the b, c is ignored either way. */
-  @Test
-  @KnownBug("V4")
-  void aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt() {
+  @ParameterizedTest
+  @ValueSource(strings = {"4877 4888", "4877 5300"})
+  void aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt(String stretch) {
     assertInDoubt(
         "s0 { on a -> s2 } s1 { on c -> s3  on u FAIL } s2 { on b -> s1  on u FAIL } s3 { }",
-        "gap b 4877 4888; c 4960 1; a 5266 400; u 5863 0",
+        "gap b " + stretch + "; c 4960 1; a 5266 400; u 5863 0",
         5863);
   }
 
