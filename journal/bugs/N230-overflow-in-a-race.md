@@ -15,7 +15,7 @@ State: partly fixed
 
 **Rejected.** Taking every test with arithmetic for a writer. `time - last < 5s` is one, and more than 8 of them in a race would leave healthy keys in doubt.
 
-**Tests.** `OverflowsInRacesTest`. `EveryTruthPropertyTest` has lost its excuse.
+**Tests.** `OverflowsInRacesTest`. `EveryTruthPropertyTest` has lost its excuse. A sum that overflows is tried at a failure as a test is.
 
 **Cost.** A test with arithmetic is worked out twice where times have error bounds.
 

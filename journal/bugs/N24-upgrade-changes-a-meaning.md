@@ -37,5 +37,10 @@ expected to fail, which demanded a verdict for a round that keeps the sentence. 
 
 **Cost.** For one `within` after the upgrade, a true second outcome of an old instance is a suspect. A snapshot's head may have one more number.
 
+**Under load.** A model's strict script for this failed five runs of nine on a busy machine, and was not kept. Another read the code for a cause, and did not run it again. It found no false violation of this release, and two ways to break that script's demands:
+
+- The upgrade starts from a checkpoint, so both releases judge the steps after it. A second outcome there keeps the violation that 0.1.0 stored, and gets a suspect too.
+- Twins that each upgrade their own checkpoint have different cuts until one takes the other's state. One step may then be a true violation in one, and a suspect in the other.
+
 **Left.** Only what no design can know. `hold capture` and `hold capture hold` leave the same stored instance, and the log before the checkpoint is gone. So the missed failure cannot be given its binding, and a suspect for every such
 instance would blame each settled hold. A cluster that baf7057 upgraded has no record of the cut, and gets no notice.

@@ -1,6 +1,6 @@
 # V11: a false violation was never withdrawn
 
-State: partly fixed
+State: fixed
 
 **Found by** models, in reviews of the cluster and the engine, by trying the documented limits, and by testing rule changes and connectors.
 
@@ -35,6 +35,15 @@ true instance away from the row. For a violation after that, `Aversion` trusts t
 
 **Cost.** Up to 100 KB for a rule that has had drops. A late event of a time when its rule had a gap, a race, or over 1,000 drops, or drops that are an hour old by then, may withdraw a true violation. Snapshots and late news have more fields.
 
-**Left.** A failure that races can be a violation because every other order fails too, but later. A late event between the two may avert the later one, and is after the violation's own bound, so nothing is withdrawn. It takes a race, a newcomer
-and bounds of hundreds of milliseconds: the search of [V4](V4-races-at-the-edges-of-gaps.md) found it twice in 480,000 cases. `CoincidencesTest.aLateEventMayAvertTheFailureThatAnotherOrderHasLater` is the known bug. Reaching back by the
-shard's worst bound after any race would mend it, but would withdraw true timeouts of keys that never raced. The fix is for the search for races to note how late each such violation's other failures are.
+## A late event that averts only another order's failure
+
+A failure that races can be a violation because every other order fails too, but later. A late event between the two may avert the later one. It was after the violation's own bound, so nothing was withdrawn.
+The search of [V4](V4-races-at-the-edges-of-gaps.md) found it twice in 480,000 cases.
+
+**Fix.** A replay notes by which true time every order had failed (`SliceReplay.Matched`), and that counts as the violation's bound. After a race, late news may reach back 3 s where it reached back 1 s. A gap had the same hole: [N390](N390-gap-before-another-orders-failure.md).
+
+**Not used.** Reaching back by the shard's worst bound after any race would withdraw true timeouts of keys that never raced.
+
+**Tests.** `CoincidencesTest.aMissingEventMayAvertTheFailureThatAnotherOrderHasLater` and `alsoIfThatIsLaterThanAnyOneBound`, which fail without the fix, and `butNotOnceEveryOrderHasFailed`.
+
+**Cost.** Such stretches are kept by rule, not by key. So another key's true violation inside one may be withdrawn by a late event of that key inside it. They count only if longer than 50 ms.

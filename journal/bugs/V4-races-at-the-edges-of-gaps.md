@@ -77,9 +77,11 @@ true traces. The first 320,000 cases had 26 false ones, in runs between which so
 
 **Left.** The cases of races alone in `docs/semantics.md`, such as stored times with bounds under 4 ms. A search of race orders showed that once in 110,000 cases: an exact event 74 µs inside a sliding window, whose oldest step the row had forgotten.
 
-The last three finds were fixed. A last 60,000 cases found two more false violations, for which there was no time:
+The last three finds were fixed. A last 60,000 cases found two more false violations.
 
-- Two events race whose order matters only with a hidden event between them, and the gap bears on nothing until the first has opened the instance. `CoincidencesTest.aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt` is the known bug.
-- A child's timeout in a rule with parents, after a gap and a dropped event of the parent. It was not traced.
+One is fixed. Two events raced whose order mattered only with a hidden event between them, and the gap bore on nothing until one had opened the instance. A gap within a racer's bound now counts if that racer leaves an instance
+(`Edges.sinceEarliest`). `CoincidencesTest.aGapMayLieBetweenRacersWhoseOrderMattersOnlyWithIt` fails without that.
+
+The other is a child's timeout in a rule with parents, after a gap and a dropped event of the parent. It was not traced, and its case was not kept.
 
 A third is known from reading: a dropped event that races only through an event of its own type, with which it commutes.
