@@ -49,16 +49,33 @@ final class RefusedPost {
           Math.max(untilNs, other.untilNs));
     }
 
-    long errorNs() {
-      return Math.max(timeNs - fromNs, untilNs - timeNs);
+    /** The same, placed before a later event of their source that has this time. */
+    Span before(long nextNs) {
+      return nextNs > timeNs
+          ? this
+          : new Span(schema, count, nextNs - 1, Math.min(fromNs, nextNs - 1), untilNs);
+    }
+
+    long earlyNs() {
+      return timeNs - fromNs;
+    }
+
+    /**
+     * They are logged as another source's, so at a tie they may belong after their own source's.
+     */
+    long lateNs() {
+      return untilNs - timeNs + 1;
     }
   }
 
   final Post.Part first;
   final long refusedNs;
   final Map<Event, Span> events = new LinkedHashMap<>();
-  final long fromNs;
   final long untilNs;
+  long fromNs;
+
+  /** The gap that its source has open, which must not be found empty, or 0. */
+  final long openGapId;
 
   /** The source, if it should have sent other events before this post. */
   final @Nullable Source skipping;
@@ -69,12 +86,14 @@ final class RefusedPost {
   /**
    * Reads a post.
    *
+   * @param known its source, if the lane has taken posts of that
    * @param promisedNs a time that its source's missing events are later than, unless they are late
    * @param lostNs the time of the lane's last loss. What is missing from before is in its gap, or
    *     was judged
    */
   RefusedPost(
       Post post,
+      @Nullable Source known,
       @Nullable Source skipping,
       List<String> skippedTypes,
       long promisedNs,
@@ -84,22 +103,32 @@ final class RefusedPost {
     this.first = post.parts().getFirst().withoutLines();
     this.skipping = skipping;
     this.refusedNs = nowNs;
+    this.openGapId = known == null ? 0 : known.gapId;
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, 0));
     Post.OwnTimes own = first.ownTimes();
     long errorNs = own == null ? arrival.errorNs() : own.errorNs();
     long earliestNs = Math.max(1, own == null ? arrival.earliestNs() - errorNs : promisedNs + 1);
-    long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
+    long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
+    long latestNs = Math.max(earliestNs, (own == null ? arrival.readNs() : aheadNs) + errorNs);
     for (Post.Part part : post.parts()) {
       long lastNs = 0;
-      for (Post.Line line : part.lines()) {
+      long taggedNs = 0;
+      long[] laterNs = leastLaterTimes(part.lines());
+      for (int i = 0; i < laterNs.length; i++) {
+        Post.Line line = part.lines().get(i);
+        if (own != null && known != null && part.firstSequence() + i >= known.nextSequence) {
+          lastNs = Math.max(lastNs, known.lastNs);
+        }
         EventSchema schema = post.schemas().get(line.schema());
         long timeNs = Math.max(Math.max(line.timeNs(), line.tagNs() + 1), lastNs);
-        Span span = new Span(schema, 1, earliestNs, earliestNs, latestNs);
-        if (line.timeNs() > 0 && timeNs <= nowNs + Protocol.MAX_AHEAD_NS) {
+        taggedNs = Math.max(taggedNs, Math.min(line.tagNs(), aheadNs) + 1);
+        Span span = new Span(schema, 1, earliestNs, earliestNs, Math.max(latestNs, taggedNs));
+        if (line.timeNs() > 0 && timeNs <= aheadNs) {
           lastNs = own == null ? 0 : timeNs;
           long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
           span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);
+          span = own == null ? span : span.before(Math.max(laterNs[i], earliestNs));
         }
         events.merge(eventOf(post, part, line), span, Span::with);
       }
@@ -114,6 +143,35 @@ final class RefusedPost {
     }
     this.fromNs = leastNs;
     this.untilNs = mostNs;
+  }
+
+  /** For each line, the least own time of those after it. The client may send just those again. */
+  private static long[] leastLaterTimes(List<Post.Line> lines) {
+    long[] laterNs = new long[lines.size()];
+    long leastNs = Long.MAX_VALUE;
+    for (int i = laterNs.length - 1; i >= 0; i--) {
+      laterNs[i] = leastNs;
+      leastNs = lines.get(i).timeNs() > 0 ? Math.min(leastNs, lines.get(i).timeNs()) : leastNs;
+    }
+    return laterNs;
+  }
+
+  /**
+   * The same source goes on with these events, which have their own times. One that is not sent
+   * again came after all that were refused, whatever its time.
+   */
+  void precede(Post.Part next, List<Event> accepted, long promisedNs) {
+    if (first.ownTimes() == null || !isOfSameClient(next)) {
+      return;
+    }
+    long nextNs =
+        accepted.stream()
+            .filter(event -> event.asRefused().stream().limit(2).noneMatch(events::containsKey))
+            .mapToLong(event -> Math.max(event.ownNs, promisedNs + 1))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    events.replaceAll((_, span) -> span.before(nextNs));
+    fromNs = events.values().stream().mapToLong(Span::fromNs).reduce(fromNs, Math::min);
   }
 
   Set<String> types() {

@@ -183,7 +183,7 @@ final class SourceGaps {
   }
 
   /** Takes a gap that has for its ID its source's open gap, or 0. */
-  private void stretch(Gap told, long untilNs) {
+  void stretch(Gap told, long untilNs) {
     if (isOneOfMany()) {
       pool.add(told, untilNs, 0);
     } else {
@@ -211,19 +211,19 @@ final class SourceGaps {
     return OptionalLong.of(gap.id());
   }
 
-  /** Tells the keys of those stretches, which are over. */
-  void narrowDelays() {
+  /** Tells the keys of those stretches, which are over, to so many rules and copies of shards. */
+  void narrowDelays(long rules, int copies) {
     Delays delays = draft.state().delays();
     if (!delays.gapIds().isEmpty()) {
       long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
-      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keys()));
+      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keysFor(rules, copies)));
     }
     draft.note(new Note.DelayOver());
   }
 
   /** Records the events of one refused post that has too many for their keys to be logged. */
-  void massLoss(String source, List<String> types, long count, long fromNs, long untilNs) {
-    pool.add(new Gap(0, source, types, fromNs, Gap.Reason.MALFORMED), untilNs, count);
+  void massLoss(Gap told, long count, long untilNs) {
+    pool.add(told, untilNs, count);
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
