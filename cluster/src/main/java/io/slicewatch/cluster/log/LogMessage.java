@@ -32,8 +32,9 @@ public sealed interface LogMessage extends Message {
    *
    * @param restarted if so, the sender's disk may be old, and the segment longer
    * @param restored whether an operator has said that it is
+   * @param headless whether the sender has no head, as on an empty disk
    */
-  record Fenced(long epoch, long end, boolean restarted, boolean restored) implements LogMessage {}
+  record Fenced(long epoch, long end, boolean restarted, boolean restored, boolean headless) implements LogMessage {}
 
   /** Asks a node's agent whether the node runs. */
   record Knock() implements LogMessage {}

@@ -19,6 +19,7 @@ final class Restart {
   private final boolean isRestored;
   private @Nullable Remains remains;
   private boolean isPeerRestored;
+  private boolean isPeerHeadless;
   private long peerEnd = Long.MAX_VALUE;
   private int silentTicks;
 
@@ -49,6 +50,7 @@ final class Restart {
   void heard(Fenced peer) {
     peerEnd = peer.end();
     isPeerRestored = peer.restored();
+    isPeerHeadless = peer.headless();
     silentTicks = 0;
   }
 
@@ -56,7 +58,8 @@ final class Restart {
   void tick() {
     silentTicks = Math.min(silentTicks + 1, ABSENT_TICKS);
     if (remains != null) {
-      site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true, isRestored));
+      boolean isHeadless = remains.head() == null;
+      site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true, isRestored, isHeadless));
     }
   }
 
@@ -64,8 +67,12 @@ final class Restart {
   @Nullable Remains trusted() {
     if (remains == null) {
       return null;
-    } else if (remains.tail().end() >= peerEnd) {
-      return new Remains(remains.head(), remains.tail(), isRestored && isPeerRestored);
+    }
+    // An empty disk shows nothing of how long the segment was. The restored copy seals it.
+    boolean yields = remains.head() == null && isPeerRestored && !isRestored;
+    if (yields ? remains.tail().end() > peerEnd : remains.tail().end() >= peerEnd) {
+      boolean losesEntries = isRestored && (isPeerRestored || isPeerHeadless);
+      return new Remains(remains.head(), remains.tail(), losesEntries);
     }
     Voucher voucher = site.voucher();
     if (voucher == null || !voucher.missing().contains(site.peer()) || !missesPeer()) {

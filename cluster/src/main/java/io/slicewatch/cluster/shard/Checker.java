@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class Checker {
   private final Home home;
   private final Parts parts;
   private final Intake intake;
+  private final LossWaits lossWaits;
   private final TwinDigests digests;
   private final LoadSample sample;
   private final Scouting scouting;
@@ -79,6 +81,7 @@ final class Checker {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
     }
     this.intake = new Intake(home, offsets, () -> turnAfter(0), parts);
+    this.lossWaits = new LossWaits(home, intake, parts, this::hasJudgedAll);
   }
 
   void take(List<Delivery> deliveries) {
@@ -98,7 +101,7 @@ final class Checker {
 
   private void take(Delivery delivery) {
     Loss loss = delivery.loss();
-    if (intake.take(delivery) && loss != null) {
+    if (!lossWaits.passesOver(delivery) && intake.take(delivery) && loss != null) {
       allowFor(delivery.lane(), loss);
       if (intake.holdsLost(delivery, loss)) {
         // Their sources may send them again, and the lane cannot tell.
@@ -245,6 +248,13 @@ final class Checker {
       }
     }
     return !stormTurns.holds(rule);
+  }
+
+  private boolean hasJudgedAll() {
+    Frontiers frontiers = intake.frontiers();
+    return IntStream.range(0, home.program().rules().size())
+        .allMatch(
+            rule -> parts.cutNs(rule) >= frontiers.ofRule(rule) || awaitsRacers(rule, frontiers));
   }
 
   private long leastCutNs() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
 final class Intake {
@@ -131,6 +132,10 @@ final class Intake {
   /** See {@link Delivery#reliefNs}. */
   long reliefNs() {
     return reliefNs;
+  }
+
+  @Nullable LaneInput lane(int id) {
+    return lanes.get(id);
   }
 
   Inbox inbox() {
