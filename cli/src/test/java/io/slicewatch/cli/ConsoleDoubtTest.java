@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
@@ -55,6 +56,8 @@ class ConsoleDoubtTest {
   void lookUpFollowsAKeyAndSaysHowFarItIsJudgedAndWhetherItIsInDoubt() {
     open("lookup?rule=no_hold_on_closed_account&key=account%3Dfollowed");
     assertThat(page.getByText("The rule has been judged up to")).isVisible();
+    assertThat(page.getByText("The rule has been judged up to"))
+        .containsText(Pattern.compile("up to [-0-9]+ [:.0-9]+ UTC"));
 
     post("{'event':'close','account':'followed'}");
     assertThat(page.locator("main .pill")).hasText("closed");

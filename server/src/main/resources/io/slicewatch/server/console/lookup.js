@@ -21,7 +21,7 @@ function describe(instance) {
 function results(found) {
   const none = found.in_doubt ? 'The accepted events leave no live instance with these keys.' : 'No live instance has these keys. It has ended, or had not begun by then.';
   return [
-    notice(found.as_of ? `The rule has been judged up to ${dateAndClock(found.as_of)} UTC. Later events do not show yet.` : 'The rule has judged nothing yet.'),
+    notice(found.as_of ? ['The rule has been judged up to ', dateAndClock(found.as_of), ' UTC. Later events do not show yet.'] : 'The rule has judged nothing yet.'),
     found.instances.map(describe),
     !found.instances.length && found.as_of && card('', notice(none)),
     found.in_doubt && card('In doubt', notice('A gap may have changed this.', 'warn'), table(gapColumns(), found.gaps)),
