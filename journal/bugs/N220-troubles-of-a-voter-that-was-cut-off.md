@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The others had taken its vote meanwhile. Its first map after healing therefore stopped its courier, which never told of the ends. The leader had never known those troubles.
 
-**Fix.** A node that has reported for want of a leader goes on watching for as long as it is a member. An empty list on stopping was the tester's idea. It would have told a webhook that all is well, whenever a node loses its vote during real troubles.
+**Fix.** A node that has reported for want of a leader goes on watching, so that it can tell of their ends. [N351](N351-webhook-left-with-no-troubles.md) and [N356](N356-drained-stand-in-leaves-troubles.md) changed how. An empty list on stopping was the tester's idea. It would have told a webhook that all is well, whenever a node loses its vote during real troubles.
 
 **Test.** `CouriersTest` checks only who serves a destination. The partition itself is in the tester's script, which passes.
 

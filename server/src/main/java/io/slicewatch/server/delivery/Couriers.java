@@ -41,6 +41,9 @@ public final class Couriers {
       return;
     }
     serve(wanted(map, cluster.node(), this::hasStoodIn), map.settings().clusterId());
+    if (map.member(cluster.node()) == null) {
+      running.values().forEach(courier -> courier.watch.leave());
+    }
   }
 
   /** The destinations that a node serves. */
@@ -51,7 +54,7 @@ public final class Couriers {
     return Destination.allIn(map.settings()).stream()
         .filter(destination ->
             destination.topic() == Destination.Topic.TROUBLES
-                ? voter || (map.member(node) != null && hasStoodIn.test(destination))
+                ? voter || hasStoodIn.test(destination)
                 : primary)
         .toList();
   }
@@ -74,13 +77,13 @@ public final class Couriers {
   }
 
   private Running start(Destination destination, String clusterId) {
-    TroubleWatch watch = new TroubleWatch(cluster);
+    TroubleWatch watch = new TroubleWatch(cluster.node());
     Courier courier =
         new Courier(
             VerdictLog.of(cluster),
             destination,
             () -> Receiver.of(destination, clusterId, console),
-            watch::look);
+            () -> watch.look(cluster));
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }
 }

@@ -8,11 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the cluster's troubles: what {@code status} waits for, once that has lasted a while. */
 final class TroubleWatch {
   /** Failovers and short stalls pass sooner than this, and should page nobody. */
   private static final Duration PATIENCE = Duration.ofSeconds(9);
+
+  /** For how long a stand-in still reports under a leader, so that a failed call is tried again. */
+  private static final Duration HANDING_BACK = Duration.ofSeconds(30);
 
   /**
    * The present troubles.
@@ -21,16 +25,18 @@ final class TroubleWatch {
    */
   record Look(List<Trouble> troubles, boolean reports) {}
 
-  private final ClusterAccess cluster;
+  private final int node;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
   /** It has reported for want of a leader. One that returns may never have known those troubles. */
   private boolean standsIn;
 
+  private @Nullable Long ledSinceNanos;
   private volatile boolean hasStoodIn;
+  private volatile boolean hasLeft;
 
-  TroubleWatch(ClusterAccess cluster) {
-    this.cluster = cluster;
+  TroubleWatch(int node) {
+    this.node = node;
   }
 
   /** Whether it has told of troubles that nobody else may know, and so can end. */
@@ -38,22 +44,53 @@ final class TroubleWatch {
     return hasStoodIn;
   }
 
-  Look look() {
+  /** The node is no member any more. It knows no troubles, and can only end those that it told. */
+  void leave() {
+    hasLeft = true;
+  }
+
+  Look look(ClusterAccess cluster) {
+    if (hasLeft) {
+      return lastLook();
+    }
     Findings findings = Findings.of(cluster);
+    return look(findings.leader(), findings.troubles(), System.nanoTime());
+  }
+
+  Look look(@Nullable Integer leader, List<Trouble> seen, long nowNanos) {
+    if (hasLeft) {
+      return lastLook();
+    }
+    List<Trouble> present = lasting(seen, nowNanos);
+    if (leader == null) {
+      ledSinceNanos = null;
+      if (!present.isEmpty()) {
+        standsIn = true;
+        hasStoodIn = true;
+      }
+      return new Look(present, !present.isEmpty());
+    }
+    ledSinceNanos = ledSinceNanos == null ? nowNanos : ledSinceNanos;
+    // Until then its list lacks what it could not see, and would tell a webhook that all is well.
+    boolean reports = standsIn && nowNanos - ledSinceNanos >= PATIENCE.toNanos();
+    standsIn &= nowNanos - ledSinceNanos < HANDING_BACK.toNanos();
+    return new Look(present, reports || leader == node);
+  }
+
+  private Look lastLook() {
+    Look last = new Look(List.of(), standsIn);
+    standsIn = false;
+    return last;
+  }
+
+  private List<Trouble> lasting(List<Trouble> seen, long nowNanos) {
     Map<String, Trouble> present = new TreeMap<>();
-    findings.troubles().forEach(trouble -> present.put(trouble.id(), trouble));
-    long nowNanos = System.nanoTime();
+    seen.forEach(trouble -> present.put(trouble.id(), trouble));
     firstSeenNanos.keySet().retainAll(present.keySet());
     present
         .keySet()
         .removeIf(id ->
             nowNanos - firstSeenNanos.computeIfAbsent(id, _ -> nowNanos) < PATIENCE.toNanos());
-    boolean reports = standsIn || (findings.leader() == null && !present.isEmpty());
-    standsIn = reports && !present.isEmpty();
-    if (standsIn) {
-      hasStoodIn = true;
-    }
-    reports |= findings.leader() != null && findings.leader() == cluster.node();
-    return new Look(List.copyOf(present.values()), reports);
+    return List.copyOf(present.values());
   }
 }

@@ -20,6 +20,9 @@ final class Webhook implements Receiver {
   /** Verifiers allow five minutes. Below this, the node's own clock is the finer one. */
   private static final Duration CLOCKS_DISAGREE = Duration.ofSeconds(30);
 
+  /** A node that was cut off may have had the last word, with a list that lacks these. */
+  private static final Duration REPEAT_TROUBLES = Duration.ofMinutes(5);
+
   private static final Set<Integer> ANSWERS_TO_A_BAD_SIGNATURE = Set.of(400, 401, 403);
 
   private final Destination destination;
@@ -31,6 +34,7 @@ final class Webhook implements Receiver {
   private @Nullable SigningKeys otherKeys;
 
   private @Nullable List<String> toldTroubles;
+  private long toldNanos;
 
   Webhook(Destination destination, String cluster) {
     this.destination = destination;
@@ -51,11 +55,13 @@ final class Webhook implements Receiver {
   @Override
   public void send(List<Trouble> troubles) throws PostFailure, InterruptedException {
     List<String> ids = troubles.stream().map(Trouble::id).toList();
-    if (!ids.equals(toldTroubles)) {
+    boolean isOld = System.nanoTime() - toldNanos > REPEAT_TROUBLES.toNanos();
+    if (!ids.equals(toldTroubles) || (isOld && !ids.isEmpty())) {
       post(
           "troubles-" + UUID.randomUUID(),
           body("troubles", json -> json.writePOJOProperty("troubles", troubles)));
       toldTroubles = ids;
+      toldNanos = System.nanoTime();
     }
   }
 

@@ -31,8 +31,8 @@ class CouriersTest {
   }
 
   @Test
-  void oneThatReportedWithoutALeaderGoesOnWithoutItsVoteUntilItIsDrained() {
+  void oneThatReportedWithoutALeaderGoesOnToEndThatEvenIfItIsDrained() {
     assertThat(Couriers.wanted(map, 1, _ -> true)).hasSize(1);
-    assertThat(Couriers.wanted(map.withoutMember(1), 1, _ -> true)).isEmpty();
+    assertThat(Couriers.wanted(map.withoutMember(1), 1, _ -> true)).hasSize(1);
   }
 }

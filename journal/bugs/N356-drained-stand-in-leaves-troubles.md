@@ -1,0 +1,15 @@
+# N356: a voter that was drained while it was cut off left its troubles firing
+
+State: fixed
+
+**Found by** a model that followed the runbooks on real processes. The fix of [N220](N220-troubles-of-a-voter-that-was-cut-off.md) had missed it.
+
+**How it showed.** 45 s after the cut had healed, 12 alerts still fired in Alertmanager, and a webhook's last list had the same troubles.
+
+**Cause.** The node's first map after healing stopped its courier, with no last word.
+
+**Fix.** Its courier goes on, and sends one empty list. A drained node cannot know the true list, so the leader repeats one that is not empty to a webhook every 5 minutes.
+
+**Test.** `TroubleWatchTest.oneThatWasDrainedEndsItsTroublesOnce`, and `CouriersTest`. The repeat has no test.
+
+**Cost.** If other troubles last then, a webhook's list lacks them for up to 5 minutes. If the node is stopped before the cut heals, nothing ends its list until the leader's changes.

@@ -1,0 +1,56 @@
+package io.slicewatch.server.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.server.api.Trouble;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 is cut off from its leader, node 0, while a source is silent. */
+class TroubleWatchTest {
+  private static final Trouble SILENT = Trouble.of("a source is silent", "");
+  private static final Trouble LEADERLESS = Trouble.of("the controller waits", "");
+
+  private final TroubleWatch watch = new TroubleWatch(1);
+  private long nowNs;
+
+  TroubleWatchTest() {
+    assertThat(reportsInAMinute(0, SILENT)).isEmpty();
+    assertThat(reportsInAMinute(null, LEADERLESS)).containsOnly(List.of(LEADERLESS));
+  }
+
+  @Test
+  void afterHealingItTellsOnlyTheWholeListAndThenFallsSilent() {
+    assertThat(reportsInAMinute(0, SILENT)).containsOnly(List.of(SILENT));
+
+    assertThat(reportsInAMinute(0, SILENT)).isEmpty();
+    assertThat(reportsInAMinute(null, LEADERLESS)).containsOnly(List.of(LEADERLESS));
+  }
+
+  @Test
+  void afterHealingItEndsItsTroubles() {
+    assertThat(reportsInAMinute(0)).containsOnly(List.of());
+  }
+
+  @Test
+  void oneThatWasDrainedEndsItsTroublesOnce() {
+    watch.leave();
+
+    assertThat(reportsInAMinute(null, LEADERLESS)).containsExactly(List.of());
+  }
+
+  private List<List<Trouble>> reportsInAMinute(@Nullable Integer leader, Trouble... seen) {
+    List<List<Trouble>> reports = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      nowNs += Duration.ofSeconds(5).toNanos();
+      TroubleWatch.Look look = watch.look(leader, List.of(seen), nowNs);
+      if (look.reports()) {
+        reports.add(look.troubles());
+      }
+    }
+    return reports;
+  }
+}
