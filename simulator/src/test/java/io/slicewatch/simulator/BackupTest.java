@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -29,7 +30,7 @@ class BackupTest extends ClusterScenario {
       event bad(case: key)
       rule settled per case { expect hold followed by capture within 45s }
       rule once per case { expect card at most once in any 1h }
-      rule good per case { state start { on bad fail "bad" } }
+      rule quick per case { expect bad followed by capture within 1s }
       """;
   private static final int CASES = 20;
 
@@ -68,12 +69,29 @@ class BackupTest extends ClusterScenario {
     }
     run(10_000);
     emit("bad", CASES);
-    run(10_000);
+    run(2_000);
     assertThat(subscriber.violations()).hasSize(CASES);
 
-    restore(backUp(), emptied);
+    List<FakeDisk.Image> backup = backUp();
+    delayOneLaneUntilAfterTheOthersLoss();
+    restore(backup, emptied);
 
     assertThat(subscriber.verdicts()).noneMatch(Verdict::suspect);
+  }
+
+  /** Simulated copies replay in no time, so only a slow lane can keep one behind. */
+  private void delayOneLaneUntilAfterTheOthersLoss() {
+    world
+        .network()
+        .setFilter((_, _, message) -> {
+          if (!(message instanceof Delivery delivery)) {
+            return false;
+          }
+          if (delivery.lane() == 0 && delivery.loss() != null) {
+            world.schedule(3_000_000_000L, () -> world.network().setFilter((_, _, _) -> false));
+          }
+          return delivery.lane() == 1;
+        });
   }
 
   private List<FakeDisk.Image> backUp() {
