@@ -44,6 +44,9 @@ final class Source {
   long phaseOffset;
   long silentNs;
 
+  /** See {@link Note.Returned}. */
+  boolean isBack;
+
   // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
   // them.
   long promiseNs;
@@ -53,6 +56,12 @@ final class Source {
   boolean holdsFrontier;
   boolean awaitsReconnect;
   int connections;
+
+  /**
+   * If it has its own times, the promise that it must better to show life. See {@link
+   * Watch#stated}.
+   */
+  long statedNs = Long.MAX_VALUE;
 
   /** How far its promises stay behind when all is well. Rules wait all the same. */
   long usualLagNs;
@@ -135,6 +144,11 @@ final class Source {
   /** What its last record says of the later ones. Their times are no earlier, but may be wrong. */
   long impliedPromiseNs() {
     return lastNs - 1 - Protocol.MAX_ERROR_NS;
+  }
+
+  /** Whether its times come from its host's monotonic clock, through an emitter or an agent. */
+  boolean countsBack() {
+    return ref < 0 ? !info.host().equals(Posts.HOST) : !info.ownTimes();
   }
 
   boolean ended() {

@@ -75,6 +75,25 @@ final class SourceGaps {
     }
   }
 
+  /** Tells the next primary whether a source that has an open gap is awaited all the same. */
+  void noteReturn(Source source) {
+    if (source.hasOpenGap() && source.holdsFrontier != source.isBack) {
+      draft.note(new Note.Returned(source.ref(), source.holdsFrontier));
+    }
+  }
+
+  /**
+   * A new source dates its first events by counting back from now. If a guess of the time lies in
+   * between, they may truly have followed events that have later times.
+   */
+  void doubtCountingBack(Source source, long earliestNs) {
+    long untilNs = clock.guess().overlapUntilNs();
+    if (earliestNs <= untilNs) {
+      long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
+      stretch(source.info.name(), source.declarations.names, fromNs, untilNs, Gap.Reason.CLOCK);
+    }
+  }
+
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
     open(source, source.promiseNs + 1);
@@ -172,7 +191,7 @@ final class SourceGaps {
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
     // A cluster that has had to guess the time since is the one that contradicts the promise.
-    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guessedAtNs() > source.promiseNs;
+    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guess().atNs() > source.promiseNs;
     long sinceNs = keepsPromise ? Math.max(fromNs, source.promiseNs + 1) : fromNs;
     stretch(new Gap(source.gapId, source.info.name(), types, sinceNs, reason), untilNs);
   }
@@ -183,7 +202,7 @@ final class SourceGaps {
   }
 
   /** Takes a gap that has for its ID its source's open gap, or 0. */
-  private void stretch(Gap told, long untilNs) {
+  void stretch(Gap told, long untilNs) {
     if (isOneOfMany()) {
       pool.add(told, untilNs, 0);
     } else {
@@ -211,19 +230,19 @@ final class SourceGaps {
     return OptionalLong.of(gap.id());
   }
 
-  /** Tells the keys of those stretches, which are over. */
-  void narrowDelays() {
+  /** Tells the keys of those stretches, which are over, to so many rules and copies of shards. */
+  void narrowDelays(long rules, int copies) {
     Delays delays = draft.state().delays();
     if (!delays.gapIds().isEmpty()) {
       long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
-      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keys()));
+      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keysFor(rules, copies)));
     }
     draft.note(new Note.DelayOver());
   }
 
   /** Records the events of one refused post that has too many for their keys to be logged. */
-  void massLoss(String source, List<String> types, long count, long fromNs, long untilNs) {
-    pool.add(new Gap(0, source, types, fromNs, Gap.Reason.MALFORMED), untilNs, count);
+  void massLoss(Gap told, long count, long untilNs) {
+    pool.add(told, untilNs, count);
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
