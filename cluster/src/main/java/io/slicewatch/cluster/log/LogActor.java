@@ -326,7 +326,8 @@ public final class LogActor implements Actor {
     } else if (failover != null && fenced.restarted()) {
       // Still not done, perhaps for being cut off from the controller: let the other copy try.
       site.send(
-          site.peer(), new Fenced(epoch, failover.tail().end(), false, failover.losesEntries(), false));
+          site.peer(),
+          new Fenced(epoch, failover.tail().end(), false, failover.losesEntries(), false));
     }
   }
 

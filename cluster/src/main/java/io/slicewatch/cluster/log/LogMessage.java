@@ -34,7 +34,8 @@ public sealed interface LogMessage extends Message {
    * @param restored whether an operator has said that it is
    * @param headless whether the sender has no head, as on an empty disk
    */
-  record Fenced(long epoch, long end, boolean restarted, boolean restored, boolean headless) implements LogMessage {}
+  record Fenced(long epoch, long end, boolean restarted, boolean restored, boolean headless)
+      implements LogMessage {}
 
   /** Asks a node's agent whether the node runs. */
   record Knock() implements LogMessage {}
