@@ -352,7 +352,16 @@ class PostedTimesTest {
     } else {
       refuse(0, unlock);
     }
-    run(40_000);
+    Post.Part close =
+        new Post.Part(
+            "source-a",
+            Post.Numbering.CLIENT,
+            1,
+            isFromTheFuture ? 3 : 2,
+            new Post.OwnTimes(0, Post.ABSENT, true, types),
+            List.of());
+    post(0, new Post(unlock.schemas(), List.of(close), new byte[0], null));
+    run(8000);
 
     assertThat(violations()).containsExactly("a entered");
     assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
