@@ -190,3 +190,10 @@ was also late news, as [the manual](../docs/http.md) says. The check did not kno
 
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
 `CheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
+
+## Two tests that failed by chance
+
+| Test | Why | Now |
+|---|---|---|
+| `ClientsTest.anAgentsLogIsListedWithItsEventsAndNotItsBytes` | It called only the first node, which an earlier case kills if that leads a certain lane | It is given every node |
+| `KafkaTest.badRecordsAreGapsAndProducersThatShareAPartitionAreOrderedByTime` | Its last record is unreadable, and that gap may reach back to the last promise. The test gave the command 200 ms to make one. With no pause it failed in the same way | It waits for an earlier violation first, and demands the same |

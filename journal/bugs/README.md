@@ -102,7 +102,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [S1](S1-ready-but-not.md) | fixed | `/readyz` and `status` said ready while nothing was accepted or judged |
 | [S2](S2-look-up.md) | fixed | Look up said "ended, or never began" of a live key, and showed doubt as certain |
 | [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
-| [S4](S4-console.md) | partly fixed | the console showed health, rates and steps that were not so |
+| [S4](S4-console.md) | fixed | the console showed health, rates and steps that were not so |
 | [S5](S5-loosened-oracles.md) | partly fixed | oracles that were loosened after they failed |
 | [S6](S6-pages-that-disagreed.md) | partly fixed | pages contradicted the product, or each other |
 | [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
@@ -230,7 +230,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N206](N206-missing-post-withdraws-too-much.md) | fixed | one missing post withdrew every true violation since its source's last event |
 | [N207](N207-sources-fill-a-table-that-settles.md) | fixed | sources that had gone still made a healthy cluster refuse events, if they came fast enough |
 | [N208](N208-short-suspension-withdraws.md) | fixed | a short suspension of a Java emitter's host withdrew true violations |
-| [N210](N210-set-aside-violations-starve.md) | partly fixed | after one short outage, a webhook that limits its calls never got that outage's violations |
+| [N210](N210-set-aside-violations-starve.md) | fixed | after one short outage, a webhook that limits its calls never got that outage's violations |
 | [N211](N211-ended-sources-never-close.md) | fixed | an agent that was far from the cluster did not close ended jobs' sources |
 | [N212](N212-newcomer-of-another-type-is-late.md) | partly fixed | a node's pause still made new Python sources late, if their parent declared other types |
 | [N213](N213-bad-record-at-the-wrong-time.md) | fixed | a bad Kafka record's gap was put at its Kafka timestamp |
@@ -265,9 +265,23 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N300](N300-silent-host-after-an-edit.md) | fixed | after an edit to `beat every T`, a host that had just fallen silent got no verdict |
 | [N301](N301-kept-races-on-disk-crash-a-shard.md) | fixed | with a million kept races on disk, a shard threw and reloaded |
 | [N302](N302-kept-races-exhaust-the-heap.md) | fixed | bindings that races left in doubt exhausted the heap on their way to disk |
-| [N310](N310-newcomers-gap-after-a-failover.md) | partly fixed | after a failover, a newcomer's gap left out its first events |
+| [N310](N310-newcomers-gap-after-a-failover.md) | fixed | after a failover, a newcomer's gap left out its first events |
 | [N311](N311-failure-races-with-a-sum-that-overflows.md) | fixed | a failure that raced with an overflowing sum was a violation |
 | [N312](N312-copy-takes-an-older-state.md) | fixed | both copies of a shard fell behind the trimmed lanes |
 | [N314](N314-own-times-late-after-a-silence.md) | open | a source with its own times had events refused just after a silence |
 | [N315](N315-timer-stores-a-bad-time.md) | fixed | a time that a timer stored forgot the error of the event that started it |
 | [N321](N321-new-leader-forgets-a-short-stop.md) | fixed | a new leader forgot that its clock had stopped for 15 ms |
+| [N330](N330-refused-event-out-of-its-sources-order.md) | fixed | a refused event lost its place in its source's order |
+| [N331](N331-refused-retry-is-not-delayed.md) | fixed | a post that a fault delayed, and that was then refused, was blamed for the delay |
+| [N333](N333-keyless-refusal-is-misplaced.md) | fixed | the gap of a refused post without readable keys lay at the wrong time |
+| [N335](N335-backpressure-warns-one-lane.md) | fixed | a 429 made only its own lane wait for retries |
+| [N336](N336-post-at-a-delayed-gaps-end-is-late.md) | fixed | an accepted post in the last second of a `delayed` gap was called late |
+| [N337](N337-wrong-post-under-backpressure-is-silence.md) | fixed | under backpressure, a source whose post had a wrong line was called silent |
+| [N338](N338-future-line-withdraws.md) | fixed | a line from the future withdrew true violations from before its source's promise |
+| [N340](N340-long-delay-is-called-silent.md) | fixed | a healthy source that lagged by more than the source wait was called silent |
+| [N341](N341-second-refusal-leaves-no-gap.md) | fixed | a numbered client's second refused post left no gap |
+| [N345](N345-paused-emit-late-under-a-new-agent.md) | open | an event whose `emit` was paused is late if the agent restarts before it is sent |
+| [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
+| [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
+| [N400](N400-bad-verdict-keeps-a-webhook-down.md) | fixed | a verdict that crashed its webhook kept all others from it |
+| [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
