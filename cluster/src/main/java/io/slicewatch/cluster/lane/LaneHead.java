@@ -33,7 +33,8 @@ record LaneHead(
     Note.@Nullable Delay delays,
     @Nullable List<Placed> stretches,
     long guessedAtNs,
-    KeyOwners.@Nullable Stored keyOwners) {
+    KeyOwners.@Nullable Stored keyOwners,
+    @Nullable List<Integer> returnedRefs) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 
