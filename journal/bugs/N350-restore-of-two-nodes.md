@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A copy without a head says so. A restored copy whose peer has none goes on after a loss, as it does if both are restored. If their ends are equal, the restored one seals the segment.
 
-**Test.** `BackupTest.theTimeSinceTheBackupIsAGap`, which failed before on two nodes. The tester's script passes.
+The tester also saw, by reading, that a restart between the vouch and the join forgot the word. A vouch that comes before the node has a map is now kept in the folder of each segment (`RestoredMarks`).
+
+**Test.** `BackupTest.theTimeSinceTheBackupIsAGap`, and `evenIfANodeRestartsAfterItsVouch`, which failed before on two nodes. The tester's script passes.
 
 **Cost.** A needless gap if a restored copy was whole, and its peer's head is damaged.

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,7 @@ class BackupTest extends ClusterScenario {
 
   private final Operator operator = new Operator(cluster);
   private final Application source;
+  private boolean restartsAfterVouch;
 
   BackupTest(int nodes) {
     super(new Shape(nodes, nodes, 2, 2, 1L << 30, Duration.ofSeconds(5)), RULES);
@@ -56,6 +58,13 @@ class BackupTest extends ClusterScenario {
 
     assertThat(subscriber.violations()).isEmpty();
     assertThat(subscriber.verdicts()).filteredOn(Verdict::suspect).hasSize(CASES);
+  }
+
+  @Test
+  void evenIfANodeRestartsAfterItsVouch() {
+    restartsAfterVouch = true;
+
+    theTimeSinceTheBackupIsAGap(1);
   }
 
   @ParameterizedTest
@@ -109,6 +118,11 @@ class BackupTest extends ClusterScenario {
     run(10_000);
     others.forEach(host -> operator.await(new Request.Vouch(host.id(), true)));
     run(10_000);
+    if (restartsAfterVouch) {
+      others.getFirst().kill();
+      cluster.boot(others.getFirst());
+      run(5_000);
+    }
     empty.disk().restore(FakeDisk.Image.EMPTY);
     cluster.boot(empty);
     run(60_000);

@@ -240,7 +240,9 @@ public final class LogActor implements Actor {
     if (epoch == Segment.FOUNDING) {
       foundIfDue();
     } else if (copy == null) {
-      restart = new Restart(site, epoch == restoredEpoch, this::tick);
+      boolean isRestored =
+          epoch == restoredEpoch || RestoredMarks.has(context.disk(), site.chain().id(), epoch);
+      restart = new Restart(site, isRestored, this::tick);
     } else {
       auditor.wrote(epoch);
       replica =

@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 
 /** This node's files for one log: {@code log/<id>/<epoch>/}. */
 final class LogFolder {
+  static final String SEGMENT_NAME = "[0-9a-f]{16}";
+
   /** A lane's chunks are short so that trimming follows closely. Verdicts stay for weeks. */
   private static final int LANE_CHUNK_ENTRIES = 256;
 
@@ -25,7 +27,7 @@ final class LogFolder {
     this.disk = disk;
     this.log = log;
     for (String name : disk.list("log/" + log)) {
-      if (name.matches("[0-9a-f]{16}")) {
+      if (name.matches(SEGMENT_NAME)) {
         segment(HexFormat.fromHexDigitsToLong(name));
       } else if (path(name).equals(Log.scratchFolder(log))) {
         disk.delete(path(name));

@@ -5,6 +5,7 @@ import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogOwner;
+import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -78,6 +79,9 @@ final class Supervisor {
   /** An operator's word for this disk, which the logs need as they start. */
   void noteVouched(boolean asRestored) {
     restored = asRestored && map == null;
+    if (map == null) {
+      RestoredMarks.set(context.disk(), asRestored);
+    }
   }
 
   void follow(ClusterMap next) {

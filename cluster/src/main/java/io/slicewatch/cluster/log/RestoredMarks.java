@@ -1,0 +1,35 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.runtime.Disk;
+import java.util.HexFormat;
+
+/**
+ * Keeps an operator's word that a disk is a restored copy through restarts. Unlike the word that a
+ * disk may be trusted, it stays true of each segment that the disk had then, and goes with those.
+ */
+public final class RestoredMarks {
+  private static final String NAME = "restored";
+
+  private RestoredMarks() {}
+
+  /** Marks every segment on a disk, or takes the marks back. No log may be running. */
+  public static void set(Disk disk, boolean isRestored) {
+    for (String log : disk.list("log")) {
+      for (String segment : disk.list("log/" + log)) {
+        if (!segment.matches(LogFolder.SEGMENT_NAME)) {
+          continue;
+        }
+        String path = String.join("/", "log", log, segment, NAME);
+        if (isRestored) {
+          disk.replace(path, new byte[1], () -> {});
+        } else {
+          disk.delete(path);
+        }
+      }
+    }
+  }
+
+  static boolean has(Disk disk, int log, long epoch) {
+    return disk.list("log/" + log + "/" + HexFormat.of().toHexDigits(epoch)).contains(NAME);
+  }
+}
