@@ -63,7 +63,7 @@ final class Brokers implements AutoCloseable {
     Copies copiesOf(TopicPartition partition) {
       return partition.partition() < copies.size()
           ? copies.get(partition.partition())
-          : new Copies(Integer.MAX_VALUE, List.of());
+          : new Copies(Integer.MAX_VALUE, List.of(), List.of());
     }
 
     /** Whether a leader may have to wait for followers. */
@@ -80,15 +80,16 @@ final class Brokers implements AutoCloseable {
    * A partition's replicas.
    *
    * @param followers the brokers that its leader waits for, before it shows a record
+   * @param inSync those and the leader
    */
-  record Copies(int count, List<Integer> followers) {
+  record Copies(int count, List<Integer> followers, List<Integer> inSync) {
     static Copies of(TopicPartitionInfo partition) {
       return new Copies(
           partition.replicas().size(),
           partition.isr().stream()
               .filter(node -> !node.equals(partition.leader()))
               .map(Node::id)
-              .toList());
+              .toList(), partition.isr().stream().map(Node::id).toList());
     }
   }
 
@@ -185,6 +186,14 @@ final class Brokers implements AutoCloseable {
         new DescribeFeaturesOptions().nodeId(broker).timeoutMs(PING_MS);
     return of(admin.describeFeatures(options).featureMetadata())
         .handle((_, failure) -> failure == null);
+  }
+
+  /**
+   * Kafka's client would rather wait for a connection that it has begun than begin another, and
+   * may never give up on a frozen broker's greeting. So it must be given a live one by name.
+   */
+  void connectTo(Copies copies) {
+    copies.inSync.stream().map(this::answers).toList().forEach(CompletableFuture::join);
   }
 
   Policy policy(String topic) {

@@ -72,16 +72,17 @@ final class Partition {
       RelayedLog log,
       long errorNs,
       Relay relay,
-      Place start) {
+      long position,
+      Bookmark kept) {
     this.topic = topic;
     this.policy = policy;
     this.log = log;
     this.errorNs = errorNs;
     this.relay = relay;
-    this.progress = new Progress(topic.isReplicated(), start.epoch);
-    this.position = start.offset;
-    this.fetchedUntil = start;
-    this.checkedUntil = start;
+    this.progress = new Progress(topic.isReplicated(), kept);
+    this.position = position;
+    this.fetchedUntil = new Place(position, kept.recordEpoch());
+    this.checkedUntil = fetchedUntil;
   }
 
   Brokers.Topic topic() {
@@ -238,7 +239,7 @@ final class Partition {
             Math.max(0, progress.writableNs(next.offset) - log.delayNs()),
             List.copyOf(losses),
             false,
-            next.epoch < 0 ? null : Long.valueOf(next.epoch));
+            progress.bookmark(next.epoch).pack());
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();

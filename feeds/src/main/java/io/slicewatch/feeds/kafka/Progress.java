@@ -36,6 +36,7 @@ final class Progress {
 
   private final Deque<Look> unreached = new ArrayDeque<>();
   private final boolean isReplicated;
+  private final boolean hadLostLeader;
   private long reachedNs;
   private long latestNs;
   private long answeredNs;
@@ -48,14 +49,16 @@ final class Progress {
   /** The records from this offset on were written while looks were answered without a break. */
   private long watchedFrom = Long.MAX_VALUE;
 
-  /**
-   * Starts with no look taken.
-   *
-   * @param epoch that of the leader which wrote the last record that was read, or -1
-   */
-  Progress(boolean isReplicated, int epoch) {
+  /** Starts with no look taken, from what an earlier relay knew. */
+  Progress(boolean isReplicated, Bookmark kept) {
     this.isReplicated = isReplicated;
-    this.epoch = epoch;
+    this.epoch = kept.leaderEpoch();
+    this.hadLostLeader = kept.hasLostLeader();
+  }
+
+  /** What a later relay must know, if it starts at a record of this epoch. */
+  Bookmark bookmark(int recordEpoch) {
+    return new Bookmark(recordEpoch, epoch, answeredNs == 0 ? hadLostLeader : heldForNs(answeredNs) > 0);
   }
 
   /**
@@ -93,6 +96,8 @@ final class Progress {
     long silenceNs = nowNs - answeredNs;
     if (answeredNs == 0) {
       graceUntilNs = hasNewLeader ? nowNs + LONGEST_GRACE_NS : 0;
+      // Nobody saw whether the old leader handed over.
+      lostLeaderNs = hadLostLeader || (hasNewLeader && isReplicated) ? nowNs : 0;
     } else if (silenceNs > OUTAGE_NS) {
       watchedFrom = Long.MAX_VALUE;
       graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(silenceNs, LONGEST_GRACE_NS));

@@ -191,10 +191,8 @@ final class Starts {
       throw new UnknownTopicOrPartitionException("its topic has no such partition");
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
-    Partition.Place start =
-        new Partition.Place(
-            kept.position(), kept.bookmark() == null ? -1 : kept.bookmark().intValue());
-    return new Partition(topic, brokers.policy(id.topic()), log, errorNs, relay, start);
+    brokers.connectTo(topic.copiesOf(id));
+    return new Partition(topic, brokers.policy(id.topic()), log, errorNs, relay, kept.position(), Bookmark.unpack(kept.bookmark()));
   }
 
   /**

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class PartitionTest implements Nodes {
   private static final long NOW_NS = 1_000_000_000_000L;
-  private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of());
+  private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
 
   private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
@@ -50,7 +50,7 @@ class PartitionTest implements Nodes {
 
     look(partition);
     advanceUntil(partition, () -> partition.position() == 1);
-    assertThat(taken.getLast().header().bookmark()).isEqualTo(7);
+    assertThat(Bookmark.unpack(taken.getLast().header().bookmark())).isEqualTo(new Bookmark(7, 7, false));
   }
 
   @Test
@@ -75,7 +75,7 @@ class PartitionTest implements Nodes {
         log,
         0,
         new Relay(this),
-        new Partition.Place(0, -1));
+        0, Bookmark.NONE);
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {

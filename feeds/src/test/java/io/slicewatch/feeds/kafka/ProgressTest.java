@@ -3,12 +3,14 @@ package io.slicewatch.feeds.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What looks at a partition's end let a relay promise. */
 class ProgressTest {
   private static final long MS = 1_000_000;
 
-  private Progress progress = new Progress(true, 0);
+  private Progress progress = new Progress(true, Bookmark.unpack(0L));
   private long nowNs = 1_000_000 * MS;
 
   @Test
@@ -95,10 +97,53 @@ class ProgressTest {
 
   @Test
   void aNewRelayAllowsForABrokerThatHasRestartedSinceTheLastRecord() {
-    progress = new Progress(false, 3);
+    progress = new Progress(false, Bookmark.unpack(3L));
     look(4000, 5, true, 4);
 
     assertThat(progress.readUntilNs(5)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1})
+  void aNewRelayGoesOnWaitingForALostLeadersProducers(int recordEpoch) {
+    look(1000, 5, true, 0);
+    nowNs += 9000 * MS;
+    look(6000, 5, true, 1);
+    handOver(recordEpoch);
+    handOver(recordEpoch);
+    look(6000, 5, true, 1);
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs - 35_000 * MS);
+
+    look(330_000, 5, true, 1);
+    handOver(recordEpoch);
+    look(100, 5, true, 1);
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void aLeaderThatChangedBetweenTwoRelaysMayHaveBeenLost(int recordEpoch) {
+    look(1000, 5, true, 0);
+    handOver(recordEpoch);
+    look(6000, 5, true, 1);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs - 35_000 * MS);
+  }
+
+  @Test
+  void oneThatWasSeenToHandOverCostsTheNextRelayNoWait() {
+    look(1000, 5, true, 0);
+    look(100, 5, true, 1);
+    handOver(0);
+    look(100, 5, true, 1);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  private void handOver(int recordEpoch) {
+    Bookmark kept = Bookmark.unpack(progress.bookmark(recordEpoch).pack());
+    assertThat(kept.recordEpoch()).isEqualTo(recordEpoch);
+    progress = new Progress(true, kept);
   }
 
   private void look(int forMs, long end, boolean isWhole, int epoch) {
