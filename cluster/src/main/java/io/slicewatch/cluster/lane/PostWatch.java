@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -127,6 +128,30 @@ final class PostWatch {
       gaps.delayed(List.copyOf(types), earliestNs, clock.nowNs() + Protocol.MAX_AHEAD_NS);
     }
     return awaits || isSlow;
+  }
+
+  /**
+   * A post without times was refused. It may be a retry, as an accepted one may. If some of its
+   * keys cannot be read, the gaps of this wait stay gaps for every key.
+   */
+  void refused(Post post) {
+    noticeSilence();
+    List<String> awaited = postedTypes().stream().filter(this::awaitsRetries).toList();
+    Set<String> types = new TreeSet<>();
+    boolean lacksKeys = false;
+    for (RefusedPost.Event event : RefusedPost.eventsOf(post)) {
+      if (awaited.contains(event.type())) {
+        types.add(event.type());
+        lacksKeys |= event.keys() == null;
+      }
+    }
+    openGaps(types, Long.MAX_VALUE);
+    noteKeys(post);
+    if (lacksKeys && !draft.state().delays().gapIds().isEmpty()) {
+      Note.Delay all = draft.state().delays().all();
+      draft.note(new Note.DelayOver());
+      draft.note(new Note.Delay(List.of(), all.keys(), all.filter()));
+    }
   }
 
   /**
@@ -267,8 +292,11 @@ final class PostWatch {
     long doneNs =
         heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
     Map<String, Long> limits = new HashMap<>();
-    types.forEach(
-        type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
+    for (String type : types) {
+      // A gap's last second is only for tags. Posts that arrive in it are waited for as usual.
+      long coveredNs = gapEndNs(type) - Protocol.MAX_AHEAD_NS;
+      limits.put(type, Math.max(coveredNs, awaitsRetries(type) ? 0 : doneNs));
+    }
     return next.holding(limits, draft.state().frontier());
   }
 
