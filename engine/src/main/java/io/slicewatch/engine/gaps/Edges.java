@@ -10,7 +10,9 @@ import io.slicewatch.engine.races.RaceFacts;
 import io.slicewatch.engine.races.RaceFacts.Racers;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,11 @@ final class Edges {
   private final List<Binding> settled = new ArrayList<>();
 
   private long settledNs = Long.MIN_VALUE;
+
+  /** The parents whose deadline at the last instant was allowed for before it fired. */
+  private final Set<Binding> dueParents = new HashSet<>();
+
+  private long parentsDueNs = Long.MIN_VALUE;
 
   Edges(Cases cases, Ledger ledger, Supplier<RaceFacts> races) {
     this.cases = cases;
@@ -137,8 +144,32 @@ final class Edges {
         && (settledNs != event.timeNs() || settled.stream().noneMatch(binding::contains));
   }
 
-  /** Lets a gap that starts within the bound of a row's deadline have come before that. */
+  /**
+   * Lets a gap that starts within the bound of a row's deadline have come before that. Timers of
+   * one instant fire in any order, so a child first does this for its parents that are due too.
+   */
   void beforeTimer(Instance row, Case.TimerListener listener) {
+    long timeNs = row.deadlineNs();
+    if (timeNs != parentsDueNs) {
+      parentsDueNs = timeNs;
+      dueParents.clear();
+    }
+    if (!ledger.startsAnyAfter(timeNs) || dueParents.contains(row.binding())) {
+      return;
+    }
+    RuleShape shape = cases.shape();
+    for (int level = 0; level < shape.levelOf(row.binding().mask()); level++) {
+      Binding part = row.binding().project(shape.levels[level]);
+      Instance parent = dueParents.contains(part) ? null : cases.rowOf(part);
+      if (parent != null && parent.deadlineNs() == timeNs && allowForStart(parent, listener)) {
+        dueParents.add(part);
+      }
+    }
+    allowForStart(row, listener);
+  }
+
+  /** Tells whether there is such a gap. */
+  private boolean allowForStart(Instance row, Case.TimerListener listener) {
     long timeNs = row.deadlineNs();
     long latestNs = Value.later(timeNs, row.story().enteredErrorNs());
     Cause coming =
@@ -146,6 +177,7 @@ final class Edges {
     if (coming != null) {
       blurUnder(row.binding(), timeNs, coming, listener);
     }
+    return coming != null;
   }
 
   /** Whether a step may have met another instance than the trace's order gives it. */
@@ -309,7 +341,7 @@ final class Edges {
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs)
-            ? saving(timeNs, Math.max(startNs(binding), latestNs(binding, step)))
+            ? saving(timeNs, Math.max(startNs(binding), latestInAnyOrderNs(binding, step)))
             : List.of();
     if (!coming.isEmpty() && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
@@ -326,17 +358,28 @@ final class Edges {
         && saving(nowNs, cause.untilNs()).stream().anyMatch(gap -> causeIn(gap).overlaps(cause));
   }
 
-  /** The time by which a failure had truly happened, at this step or at one that races with it. */
+  /**
+   * The time by which a failure had truly happened, at this step or at one that races with it. It
+   * is never past the stretch's horizon, since twins may know different gaps from there on.
+   */
   long failedByNs(Binding binding, Occasion step) {
+    long latestNs = latestInAnyOrderNs(binding, step);
     return hasRaced(binding, step)
-        ? Value.later(step.timeNs(), MOST_OVERHANG_NS)
-        : latestNs(binding, step);
+        ? Math.max(latestNs, races().writtenByNs(binding, step.timeNs()))
+        : latestNs;
   }
 
   /** A gap that starts within the bound of an earlier step may be before this one too. */
   private long startNs(Binding binding) {
     Case stored = cases.find(binding);
     return stored == null ? Long.MIN_VALUE : stored.leeway.startNs();
+  }
+
+  /** Another order may fail later, and a gap until then may have spared that. */
+  private long latestInAnyOrderNs(Binding binding, Occasion step) {
+    long matchedNs = races().matchedByNs(step.id(VIOLATION, binding));
+    return Math.max(
+        latestNs(binding, step), Math.min(matchedNs, Value.later(step.timeNs(), MOST_OVERHANG_NS)));
   }
 
   private long latestNs(Binding binding, Occasion step) {
