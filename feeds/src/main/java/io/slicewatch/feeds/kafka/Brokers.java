@@ -89,7 +89,8 @@ final class Brokers implements AutoCloseable {
           partition.isr().stream()
               .filter(node -> !node.equals(partition.leader()))
               .map(Node::id)
-              .toList(), partition.isr().stream().map(Node::id).toList());
+              .toList(),
+          partition.isr().stream().map(Node::id).toList());
     }
   }
 
@@ -189,8 +190,8 @@ final class Brokers implements AutoCloseable {
   }
 
   /**
-   * Kafka's client would rather wait for a connection that it has begun than begin another, and
-   * may never give up on a frozen broker's greeting. So it must be given a live one by name.
+   * Kafka's client would rather wait for a connection that it has begun than begin another, and may
+   * never give up on a frozen broker's greeting. So it must be given a live one by name.
    */
   void connectTo(Copies copies) {
     copies.inSync.stream().map(this::answers).toList().forEach(CompletableFuture::join);

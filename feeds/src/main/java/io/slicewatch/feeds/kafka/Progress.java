@@ -58,7 +58,8 @@ final class Progress {
 
   /** What a later relay must know, if it starts at a record of this epoch. */
   Bookmark bookmark(int recordEpoch) {
-    return new Bookmark(recordEpoch, epoch, answeredNs == 0 ? hadLostLeader : heldForNs(answeredNs) > 0);
+    return new Bookmark(
+        recordEpoch, epoch, answeredNs == 0 ? hadLostLeader : heldForNs(answeredNs) > 0);
   }
 
   /**

@@ -192,7 +192,14 @@ final class Starts {
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
     brokers.connectTo(topic.copiesOf(id));
-    return new Partition(topic, brokers.policy(id.topic()), log, errorNs, relay, kept.position(), Bookmark.unpack(kept.bookmark()));
+    return new Partition(
+        topic,
+        brokers.policy(id.topic()),
+        log,
+        errorNs,
+        relay,
+        kept.position(),
+        Bookmark.unpack(kept.bookmark()));
   }
 
   /**

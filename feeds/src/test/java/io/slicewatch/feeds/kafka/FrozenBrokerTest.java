@@ -27,17 +27,21 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Kafka's real client, with a scripted broker and one that accepts connections but never answers. */
+/**
+ * Kafka's real client, with a scripted broker and one that accepts connections but never answers.
+ */
 @Timeout(60)
 class FrozenBrokerTest {
   private static final int LIVE = 0;
   private static final int FROZEN = 1;
 
   @Test
-  void aClientThatBeganWithTheFrozenBrokerGoesOnWithALiveOne() throws IOException, InterruptedException {
+  void aClientThatBeganWithTheFrozenBrokerGoesOnWithALiveOne()
+      throws IOException, InterruptedException {
     try (ServerSocket live = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-        Brokers brokers = new Brokers(Map.of("bootstrap.servers", "127.0.0.1:" + live.getLocalPort()))) {
+        Brokers brokers =
+            new Brokers(Map.of("bootstrap.servers", "127.0.0.1:" + live.getLocalPort()))) {
       List<Integer> ports = List.of(live.getLocalPort(), frozen.getLocalPort());
       Thread.startVirtualThread(() -> accept(live, ports));
       frozen.setSoTimeout(100);
@@ -81,7 +85,12 @@ class FrozenBrokerTest {
         RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
         ResponseHeader head = asked.toResponseHeader();
         byte[] reply =
-            Utils.toArray(RequestUtils.serialize(head.data(), head.headerVersion(), answer(asked.apiKey(), ports), asked.apiVersion()));
+            Utils.toArray(
+                RequestUtils.serialize(
+                    head.data(),
+                    head.headerVersion(),
+                    answer(asked.apiKey(), ports),
+                    asked.apiVersion()));
         out.writeInt(reply.length);
         out.write(reply);
       }
@@ -94,12 +103,22 @@ class FrozenBrokerTest {
     if (question == ApiKeys.METADATA) {
       MetadataResponseData cluster = new MetadataResponseData();
       for (int id = 0; id < ports.size(); id++) {
-        cluster.brokers().add(new MetadataResponseData.MetadataResponseBroker().setNodeId(id).setHost("127.0.0.1").setPort(ports.get(id)));
+        cluster
+            .brokers()
+            .add(
+                new MetadataResponseData.MetadataResponseBroker()
+                    .setNodeId(id)
+                    .setHost("127.0.0.1")
+                    .setPort(ports.get(id)));
       }
       return cluster;
     } else if (question == ApiKeys.DESCRIBE_CONFIGS) {
       return new DescribeConfigsResponseData()
-          .setResults(List.of(new DescribeConfigsResponseData.DescribeConfigsResult().setResourceType(ConfigResource.Type.TOPIC.id()).setResourceName("pay")));
+          .setResults(
+              List.of(
+                  new DescribeConfigsResponseData.DescribeConfigsResult()
+                      .setResourceType(ConfigResource.Type.TOPIC.id())
+                      .setResourceName("pay")));
     }
     ApiVersionsResponseData versions = new ApiVersionsResponseData();
     Stream.of(ApiKeys.API_VERSIONS, ApiKeys.METADATA, ApiKeys.DESCRIBE_CONFIGS)

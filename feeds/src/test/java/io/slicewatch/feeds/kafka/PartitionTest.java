@@ -50,7 +50,8 @@ class PartitionTest implements Nodes {
 
     look(partition);
     advanceUntil(partition, () -> partition.position() == 1);
-    assertThat(Bookmark.unpack(taken.getLast().header().bookmark())).isEqualTo(new Bookmark(7, 7, false));
+    assertThat(Bookmark.unpack(taken.getLast().header().bookmark()))
+        .isEqualTo(new Bookmark(7, 7, false));
   }
 
   @Test
@@ -70,12 +71,7 @@ class PartitionTest implements Nodes {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log = new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
     return new Partition(
-        topic,
-        new Brokers.Policy(isCompacted, 2),
-        log,
-        0,
-        new Relay(this),
-        0, Bookmark.NONE);
+        topic, new Brokers.Policy(isCompacted, 2), log, 0, new Relay(this), 0, Bookmark.NONE);
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {
