@@ -240,7 +240,9 @@ public final class LogActor implements Actor {
     if (epoch == Segment.FOUNDING) {
       foundIfDue();
     } else if (copy == null) {
-      restart = new Restart(site, epoch == restoredEpoch, this::tick);
+      boolean isRestored =
+          epoch == restoredEpoch || RestoredMarks.has(context.disk(), site.chain().id(), epoch);
+      restart = new Restart(site, isRestored, this::tick);
     } else {
       auditor.wrote(epoch);
       replica =
@@ -326,7 +328,8 @@ public final class LogActor implements Actor {
     } else if (failover != null && fenced.restarted()) {
       // Still not done, perhaps for being cut off from the controller: let the other copy try.
       site.send(
-          site.peer(), new Fenced(epoch, failover.tail().end(), false, failover.losesEntries()));
+          site.peer(),
+          new Fenced(epoch, failover.tail().end(), false, failover.losesEntries(), false));
     }
   }
 
