@@ -14,7 +14,7 @@ State: fixed
 
 **Cause.** The gap ran from the frontier to the arrival. Neither bounds such an event.
 
-**Fix.** For a source with an open gap it starts where that does, and is logged at once and as part of it. With own times it ends 1 s after the arrival. So it does if the body was not read, or has the word `after`.
+**Fix.** For a source with an open gap it starts where that does, and is logged at once and as part of it. With own times it ends 1 s after the arrival. So it does if the body was not read, or has the word `after`. The first form caused [N421](N421-timeless-line-blinds-every-key.md).
 
 **Test.** `PostedTimesTest.aRefusedBacklogOfASilentSourceKeepsItsSilenceInDoubt` and `aRefusedEventMayBeAheadByItsOwnTimeOrItsTag`.
 

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A 400 uses up no number, and events without keys are all equal. So the lane took the second post for its node's resending of the first.
 
-**Fix.** Only numbers that a node lent show a resending. A client's repeated try is now kept twice, and a mended post strikes out both.
+**Fix.** A client's own numbers no longer show a resending. Its repeated try is kept twice, and a mended post strikes out both. The first form did the same to posts with keys, which was [N420](N420-mended-post-leaves-a-gap.md).
 
 **Test.** `PostedTimesTest.aSecondRefusalUnderTheSameNumberIsAGapToo`. **Cost.** A wrong post that is tried twice and given up counts as two drops.

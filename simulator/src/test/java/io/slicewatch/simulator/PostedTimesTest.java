@@ -367,6 +367,29 @@ class PostedTimesTest {
     assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
   }
 
+  @Test
+  void aLineThatLacksItsOwnTimeIsAGapForItsKeysAlone() {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    post(0, promise(nowNs(), false));
+    refuse(0, event("pay", "capture", "a").as(Post.Numbering.CLIENT, 1, 0, times(nowNs(), false)));
+    post(0, promise(nowNs(), true));
+    run(8000);
+
+    assertThat(violations()).containsExactly("b not captured");
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @Test
+  void aKeyedPostThatIsRefusedTwiceAndMendedAtOnceLeavesNoDoubt() {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    refuse(captures(true).as(Post.Numbering.KEY, 1, 7, null));
+    refuse(captures(true).as(Post.Numbering.KEY, 1, 7, null));
+    post(2, captures(false).as(Post.Numbering.KEY, 2, 8, null));
+    run(8000);
+
+    assertThat(verdicts()).isEmpty();
+  }
+
   private long nowNs() {
     return post(0, event("clock", "use", "now").unnumbered()).tagNs();
   }
@@ -468,9 +491,12 @@ class PostedTimesTest {
   }
 
   private static Post twoCaptures(boolean secondIsWrong) {
+    return captures(secondIsWrong).unnumbered();
+  }
+
+  private static Posted captures(boolean secondIsWrong) {
     return event("pay", "capture", "a")
-        .line("pay", "capture", "b", Post.ABSENT, Post.ABSENT, secondIsWrong)
-        .unnumbered();
+        .line("pay", "capture", "b", Post.ABSENT, Post.ABSENT, secondIsWrong);
   }
 
   private static Posted event(String source, String type, String key) {

@@ -110,10 +110,10 @@ final class RefusedPost {
     long errorNs = own == null ? arrival.errorNs() : own.errorNs();
     long earliestNs = Math.max(1, own == null ? arrival.earliestNs() - errorNs : promisedNs + 1);
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
-    long latestNs = Math.max(earliestNs, (own == null ? arrival.readNs() : aheadNs) + errorNs);
+    long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
     for (Post.Part part : post.parts()) {
       long lastNs = 0;
-      long taggedNs = 0;
+      long liftedNs = own == null ? 0 : aheadNs + errorNs;
       long[] laterNs = leastLaterTimes(part.lines());
       for (int i = 0; i < laterNs.length; i++) {
         Post.Line line = part.lines().get(i);
@@ -122,8 +122,12 @@ final class RefusedPost {
         }
         EventSchema schema = post.schemas().get(line.schema());
         long timeNs = Math.max(Math.max(line.timeNs(), line.tagNs() + 1), lastNs);
-        taggedNs = Math.max(taggedNs, Math.min(line.tagNs(), aheadNs) + 1);
-        Span span = new Span(schema, 1, earliestNs, earliestNs, Math.max(latestNs, taggedNs));
+        liftedNs = Math.max(liftedNs, Math.min(line.tagNs(), aheadNs) + 1);
+        // Keys go only with a bound, and their doubt outlasts it, so a lift must not cost them.
+        long boundNs = line.offset() < 0 ? liftedNs : earliestNs + Protocol.MAX_ERROR_NS - 1;
+        Span span =
+            new Span(
+                schema, 1, earliestNs, earliestNs, Math.max(latestNs, Math.min(liftedNs, boundNs)));
         if (line.timeNs() > 0 && timeNs <= aheadNs) {
           lastNs = own == null ? 0 : timeNs;
           long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);

@@ -109,11 +109,11 @@ final class RefusedPosts {
   }
 
   /**
-   * A node sends a post again if its answer is slow. Only the node's own numbers show that, since a
-   * client that gives up on a post uses its numbers again.
+   * A node sends a post again if its answer is slow. A client's own numbers do not show that, since
+   * one that gives up on a post uses them again.
    */
   private static boolean isRepeat(RefusedPost post, RefusedPost other) {
-    return post.first.numbering() == Post.Numbering.NODE
+    return post.first.numbering() != Post.Numbering.CLIENT
         && post.first.equals(other.first)
         && post.counts().equals(other.counts());
   }
