@@ -27,7 +27,7 @@ Of 1,200 new seeds from 92002000, 1,196 passed. Three broke `SCOUT_AGREES`, whic
 and `OVERLOAD`, in which an earlier build did not release what a newcomer's `clock` gap held back.
 
 A run of 10,000 new seeds from 94000000, of which 9,966 passed, found N311, N312, N314, N315 and N321. 23 of its failures were V23. Four had a guess of the time that no fault explains. One, 94003368, is [N371](N371-stop-on-a-slow-network-taken-for-a-rate.md).
-The numbers of the other three were not kept. Seed 92002535 had come to pass with another history, so it could not be traced.
+The numbers of the other three were not kept, but a search with only such faults found [N372](N372-queued-probes-end-a-trial.md). Seed 92002535 had come to pass with another history, so it could not be traced.
 
 Seed 94000584 had a needless suspect. The gap for a guess began 17 s too early, at a frontier that outages had held back, since only the first lane's own node was asked when the time was last sure, and it no longer knew.
 The leader now states that with its guess, and every node keeps it (`Guess`). `GuessedTimeTest.alsoIfOnlyOtherNodesThanTheFirstLanesKnowWhenTheTimeWasLastSure` shows it.

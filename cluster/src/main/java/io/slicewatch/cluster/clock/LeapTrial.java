@@ -20,6 +20,7 @@ final class LeapTrial {
 
   private boolean open;
   private long openedNs;
+  private long leapNs;
 
   LeapTrial(SlewedClock clock) {
     this.clock = clock;
@@ -27,11 +28,12 @@ final class LeapTrial {
 
   /** Returns whether the leader must keep its time to itself. */
   boolean isOpen(long nowNs) {
-    // A further leap must not use up the time.
-    long steadyNs = nowNs - clock.leapNs();
-    openedNs = open ? openedNs : steadyNs;
-    open = clock.leapNs() > 0;
-    if (open && steadyNs - openedNs > LONGEST_NS) {
+    // Neither a further leap nor a part that is borne out may use up the time.
+    long beforeNs = leapNs;
+    leapNs = clock.leapNs();
+    openedNs = open ? openedNs + Math.max(0, leapNs - beforeNs) : nowNs;
+    open = leapNs > 0;
+    if (open && nowNs - openedNs > LONGEST_NS) {
       // Of two clocks, one has jumped or the other has stopped. Time cannot go back on a guess.
       if (!offsetsByNode.isEmpty()) {
         clock.noteGuess(clock.guess().next(clock.nowNs()));

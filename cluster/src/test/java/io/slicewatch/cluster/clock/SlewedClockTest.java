@@ -20,6 +20,24 @@ class SlewedClockTest {
     return new Uptime("boot", (monotonicNs + sleptNs) / Uptime.GRAIN_NS * Uptime.GRAIN_NS);
   }
 
+  /** Probes that have waited out a leader's pause bear it out bit by bit, all in one moment. */
+  @Test
+  void bearingOutALeapUsesUpNoneOfItsTrial() {
+    clock.aimAt(0);
+    monotonicNs += 5000 * MS;
+    LeapTrial trial = new LeapTrial(clock);
+    for (long pastMs = 200; pastMs < 4800; pastMs += 200) {
+      clock.confirm(pastMs * MS);
+      assertThat(trial.isOpen(monotonicNs)).isTrue();
+    }
+    for (int i = 0; i < 30; i++) {
+      monotonicNs += 100 * MS;
+      assertThat(trial.isOpen(monotonicNs)).isTrue();
+    }
+    monotonicNs += 100 * MS;
+    assertThat(trial.isOpen(monotonicNs)).isFalse();
+  }
+
   @Test
   void neverGoesBackWhereverItIsAimed() {
     SplittableRandom random = new SplittableRandom(1);
