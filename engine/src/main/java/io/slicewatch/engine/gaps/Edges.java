@@ -314,7 +314,10 @@ final class Edges {
     return cases.marker.isNeeded() ? allowed(event.earliestNs(), event.timeNs()) : null;
   }
 
-  /** As {@link #bearingOn}, for an instance that no row shows, and that is as old as the rule lets it be. */
+  /**
+   * As {@link #bearingOn}, for an instance that no row shows, and that is as old as the rule lets
+   * it be.
+   */
   private @Nullable Cause bearingOnOtherOrders(Binding binding, long timeNs) {
     Cause own = bearingOn(binding, timeNs);
     if (cases.presumption.isExact() || isMinted(cases.rowOf(binding))) {
