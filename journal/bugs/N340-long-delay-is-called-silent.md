@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A promise was a sign of life only if it passed what the lane already had. For a new source that is the lane's floor, and for a restarted one its old promise. Promises that lag by 40 s stay short of either for 40 s.
 
-**Fix.** A source with its own times is also heard when its promise is later than its last one (`Watch.stated`). A fall of up to 1 s is ignored, so a stuck promise that wavers with a clock's error is still silence. The first promise that a new primary sees proves nothing, so a failover does not start the wait again.
+**Fix.** A source with its own times is also heard when its promise is later than its last one (`Watch.stated`). A fall of up to 1 s is ignored, so a stuck promise that wavers with a clock's error is still silence. The first promise that a new primary sees proves nothing, so a failover does not start the wait again. The first form allowed any number of falls, which was [N422](N422-replaying-source-holds-rules.md).
 
 **Tests.** `OwnTimesTest.aLogWhoseDelayIsLongerThanTheSourceWaitIsNotSilent`, `LaggingBridgeTest.aBridgeThatIsFurtherBehindThanTheSourceWaitIsNotSilent`, and the tester's scripts.
 

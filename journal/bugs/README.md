@@ -50,7 +50,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
 | [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
-| [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
+| [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |
 | [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
@@ -246,7 +246,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N230](N230-overflow-in-a-race.md) | partly fixed | a failure that raced with an overflow was a violation |
 | [N231](N231-shifted-time-stored.md) | fixed | a line that only an error in the time allowed stored a time that was off by twice as much |
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
-| [N250](N250-newcomer-late-after-a-guess.md) | open | a newcomer's events are refused as late after a guess of the time |
+| [N250](N250-newcomer-late-after-a-guess.md) | partly fixed | a newcomer's events are refused as late after a guess of the time |
 | [N260](N260-first-post-late-on-a-busy-cluster.md) | fixed | on a busy cluster, a rule's very first post was called late |
 | [N270](N270-restarted-node-delays-retries.md) | fixed | a node that restarted while it was cut off still made clients wait |
 | [N271](N271-second-call-to-the-same-node.md) | fixed | a relay's second call went to the same paused node, under another name |
@@ -268,7 +268,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N310](N310-newcomers-gap-after-a-failover.md) | fixed | after a failover, a newcomer's gap left out its first events |
 | [N311](N311-failure-races-with-a-sum-that-overflows.md) | fixed | a failure that raced with an overflowing sum was a violation |
 | [N312](N312-copy-takes-an-older-state.md) | fixed | both copies of a shard fell behind the trimmed lanes |
-| [N314](N314-own-times-late-after-a-silence.md) | open | a source with its own times had events refused just after a silence |
+| [N314](N314-own-times-late-after-a-silence.md) | fixed | a failover forgot that a silent source had returned |
 | [N315](N315-timer-stores-a-bad-time.md) | fixed | a time that a timer stored forgot the error of the event that started it |
 | [N321](N321-new-leader-forgets-a-short-stop.md) | fixed | a new leader forgot that its clock had stopped for 15 ms |
 | [N330](N330-refused-event-out-of-its-sources-order.md) | fixed | a refused event lost its place in its source's order |
@@ -280,8 +280,25 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N338](N338-future-line-withdraws.md) | fixed | a line from the future withdrew true violations from before its source's promise |
 | [N340](N340-long-delay-is-called-silent.md) | fixed | a healthy source that lagged by more than the source wait was called silent |
 | [N341](N341-second-refusal-leaves-no-gap.md) | fixed | a numbered client's second refused post left no gap |
+| [N342](N342-kafka-restart-forgets-lost-leader.md) | fixed | a `kafka` command that started after a leader was lost did not wait for its producers |
+| [N344](N344-kafka-start-stuck-on-a-frozen-broker.md) | fixed | a `kafka` command that started just after a broker froze could relay nothing |
 | [N345](N345-paused-emit-late-under-a-new-agent.md) | open | an event whose `emit` was paused is late if the agent restarts before it is sent |
+| [N350](N350-restore-of-two-nodes.md) | fixed | restoring a backup of two nodes left no gap, and gave false violations |
+| [N351](N351-webhook-left-with-no-troubles.md) | fixed | after a voter's cut healed, a webhook was left with an empty list while a trouble lasted |
+| [N352](N352-restore-repeats-violations-as-suspects.md) | fixed | a restore reported stored violations again, as suspects |
+| [N353](N353-look-up-shows-no-time.md) | fixed | Look up said "judged up to [object HTMLTimeElement] UTC" |
+| [N354](N354-upgrade-forgets-a-childs-until.md) | fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
 | [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
+| [N356](N356-drained-stand-in-leaves-troubles.md) | fixed | a voter that was drained while it was cut off left its troubles firing |
 | [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
+| [N370](N370-newcomer-dated-before-an-outage.md) | fixed | a newcomer's events were put before an outage that they followed |
+| [N371](N371-stop-on-a-slow-network-taken-for-a-rate.md) | fixed | a short stop on a slow network was taken for a rate |
+| [N372](N372-queued-probes-end-a-trial.md) | fixed | probes that had waited out a leader's pause made it guess the time |
+| [N390](N390-gap-before-another-orders-failure.md) | fixed | a gap that could avert another order's failure did not hold a violation back |
+| [N391](N391-held-violation-waits-for-a-later-gap.md) | fixed | one twin released a violation that the other went on holding back |
+| [N392](N392-childs-stored-time-bears-on-its-parent.md) | fixed | a child's badly timed event made a violation a suspect in one twin only |
+| [N393](N393-order-of-a-parents-and-a-childs-timer.md) | fixed | twins' doubt differed by whether a parent's or its child's timer fired first |
 | [N400](N400-bad-verdict-keeps-a-webhook-down.md) | fixed | a verdict that crashed its webhook kept all others from it |
 | [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
+| [N420](N420-mended-post-leaves-a-gap.md) | fixed | a post with a key that was refused twice, and mended at once, left a gap |
+| [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |

@@ -63,6 +63,9 @@ final class Source {
    */
   long statedNs = Long.MAX_VALUE;
 
+  /** What the lane had taken for its promise when that last fell. */
+  long promiseAtFallNs = Long.MIN_VALUE;
+
   /** How far its promises stay behind when all is well. Rules wait all the same. */
   long usualLagNs;
 

@@ -115,13 +115,18 @@ final class Watch {
    * Takes a promise as a source with its own times put it. One that rises is a sign of life, even
    * while it is short of what the lane has taken for granted, or of a promise from before a
    * restart. A fall that a clock's error explains is ignored, so that a stuck promise cannot seem
-   * to move.
+   * to move. So is a second fall with no progress between, as of a client that keeps starting over.
    */
   void stated(Source source, long promiseNs) {
     if (promiseNs > source.statedNs) {
       source.statedNs = promiseNs;
       heard(source);
-    } else if (promiseNs > 0 && promiseNs < source.statedNs - Protocol.MAX_ERROR_NS) {
+    } else if (promiseNs > 0
+        && promiseNs < source.statedNs - Protocol.MAX_ERROR_NS
+        && source.promiseNs > source.promiseAtFallNs) {
+      if (source.statedNs != Long.MAX_VALUE) {
+        source.promiseAtFallNs = source.promiseNs;
+      }
       source.statedNs = promiseNs;
     }
   }
