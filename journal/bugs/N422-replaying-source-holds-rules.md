@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The mark falls only once until the source has promised something new.
 
-**Test.** `OwnTimesTest.aSourceThatKeepsStartingOverIsSilent`.
+**Test.** `ReplayedPromisesTest`.
 
 **Cost.** A source that falls back twice with no progress between, the second time by more than the source wait, is silent for a while.

@@ -92,17 +92,6 @@ class OwnTimesTest {
   }
 
   @Test
-  void aSourceThatKeepsStartingOverIsSilent() {
-    long firstNs = rig.nowNs();
-    rig.run(3000);
-    for (int i = 0; i < PAST_THE_SOURCE_WAIT_MS / 200; i++) {
-      promise(firstNs + i % 3 * 1000 * MS, false);
-    }
-
-    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
-  }
-
-  @Test
   void aStuckPromiseThatWaversOrIsLeftOutIsStillSilence() {
     long stuckNs = rig.nowNs();
     for (int i = 0; i < PAST_THE_SOURCE_WAIT_MS / 200; i++) {
