@@ -89,7 +89,10 @@ abstract class StampedScenarios {
 
   /** Compares the state of twins every 100 ms. One gets all at once, and the other restarts. */
   void assertTwinsAgree(String rules) {
-    Program program = Program.of(RuleSet.compile(rules));
+    assertTwinsAgree(Program.of(RuleSet.compile(rules)));
+  }
+
+  void assertTwinsAgree(Program program) {
     assertThat(shards(program, 1).digests(100L * MS, _ -> true))
         .isNotEmpty()
         .isEqualTo(shards(program, events.size()).digests(100L * MS, _ -> false));

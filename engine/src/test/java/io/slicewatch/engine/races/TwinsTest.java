@@ -1,5 +1,12 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,5 +33,35 @@ final class TwinsTest extends StampedScenarios {
         }
         rule o per k { expect other at most 5 times }
         """);
+  }
+
+  @Test
+  @KnownBug("N394")
+  void whetherOrNotANewRulesFirstEventIsInTheStretchInWhichItStarts() {
+    endMs = 1000;
+    emit(20, 1, "a", "other");
+    emit(40, 1, "a", "other");
+    emit(70, 5, "a", "open");
+    gap("step", 71, 73);
+    String old =
+        """
+        event open(k: key) event step(k: key) event other(k: key)
+        rule o per k { expect other at most 5 times }
+        """;
+    String added =
+        """
+        rule r per k {
+          state start  { on open or step -> first }
+          state first  { on step -> second  after 900ms -> done }
+          state second { after 600ms fail "second" -> done }
+        }
+        """;
+
+    assertTwinsAgree(
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(old)),
+                new AppliedRules(RuleSet.compile(old + added), at(30), Set.of())),
+            0));
   }
 }
