@@ -80,15 +80,18 @@ public final class Doubts implements GapHooks {
   @Override
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
-      Tracker tracker = find(rule);
-      tracker =
-          tracker == null && startsGapInStretch(rule)
-              ? tracker(engine.program().rule(rule))
-              : tracker;
+      Tracker tracker = trackerForStretch(rule);
       Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
       return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;
+  }
+
+  private @Nullable Tracker trackerForStretch(int rule) {
+    Tracker tracker = find(rule);
+    return tracker == null && startsGapInStretch(rule)
+        ? tracker(engine.program().rule(rule))
+        : tracker;
   }
 
   private boolean startsGapInStretch(int rule) {
@@ -297,7 +300,8 @@ public final class Doubts implements GapHooks {
   public void beforeEvent(Route route, EventBlock block, int event) {
     boolean isFirst = !hasStarted(route.rule().index());
     reach(route.rule(), block.timeNs(event));
-    Tracker tracker = find(route.rule().index());
+    int rule = route.rule().index();
+    Tracker tracker = isFirst ? trackerForStretch(rule) : find(rule);
     if (tracker != null && (isFirst || tracker.interest().inEvent(route.trigger()))) {
       tracker.beforeEvent(new Occasion.Event(route, engine.sources(), block, event));
     }

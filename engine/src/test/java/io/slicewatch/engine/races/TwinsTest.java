@@ -3,7 +3,6 @@ package io.slicewatch.engine.races;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ final class TwinsTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N394")
   void whetherOrNotANewRulesFirstEventIsInTheStretchInWhichItStarts() {
     endMs = 1000;
     emit(20, 1, "a", "other");
