@@ -14,7 +14,7 @@ import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +63,12 @@ public final class Port implements AutoCloseable {
     }
   }
 
-  /** Whether an address could be listened on now. */
+  /** Whether an address could be listened on now. To listen would reset a client that connects. */
   public static boolean isFree(InetSocketAddress address) {
-    try (ServerSocket socket = new ServerSocket(address.getPort(), 1, address.getAddress())) {
-      return socket.isBound();
+    try (Socket socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+      return true;
     } catch (IOException taken) {
       return false;
     }
