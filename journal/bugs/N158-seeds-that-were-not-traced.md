@@ -31,3 +31,5 @@ The numbers of the other three were not kept, but a search with only such faults
 
 Seed 94000584 had a needless suspect. The gap for a guess began 17 s too early, at a frontier that outages had held back, since only the first lane's own node was asked when the time was last sure, and it no longer knew.
 The leader now states that with its guess, and every node keeps it (`Guess`). `GuessedTimeTest.alsoIfOnlyOtherNodesThanTheFirstLanesKnowWhenTheTimeWasLastSure` shows it.
+
+Seed 96001353 leaves a suspect where every order of a race fails, under the gap of a silent source whose later events were refused. It was not traced, and is in `seeds.csv`.

@@ -1,6 +1,6 @@
 # N354: after the upgrade from 0.1.0, a child whose ban had been lifted gave violations
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the upgrade on real processes.
 

@@ -287,7 +287,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N351](N351-webhook-left-with-no-troubles.md) | fixed | after a voter's cut healed, a webhook was left with an empty list while a trouble lasted |
 | [N352](N352-restore-repeats-violations-as-suspects.md) | fixed | a restore reported stored violations again, as suspects |
 | [N353](N353-look-up-shows-no-time.md) | fixed | Look up said "judged up to [object HTMLTimeElement] UTC" |
-| [N354](N354-upgrade-forgets-a-childs-until.md) | fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
+| [N354](N354-upgrade-forgets-a-childs-until.md) | partly fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
 | [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
 | [N356](N356-drained-stand-in-leaves-troubles.md) | fixed | a voter that was drained while it was cut off left its troubles firing |
 | [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
@@ -298,7 +298,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N391](N391-held-violation-waits-for-a-later-gap.md) | fixed | one twin released a violation that the other went on holding back |
 | [N392](N392-childs-stored-time-bears-on-its-parent.md) | fixed | a child's badly timed event made a violation a suspect in one twin only |
 | [N393](N393-order-of-a-parents-and-a-childs-timer.md) | fixed | twins' doubt differed by whether a parent's or its child's timer fired first |
+| [N394](N394-first-event-of-a-new-text-near-a-gap.md) | fixed | a new text's first event did not allow for a gap that starts within its bound, in one twin |
 | [N400](N400-bad-verdict-keeps-a-webhook-down.md) | fixed | a verdict that crashed its webhook kept all others from it |
 | [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
+| [N411](N411-starting-node-resets-a-client.md) | fixed | a node that was starting could reset a client's connection |
 | [N420](N420-mended-post-leaves-a-gap.md) | fixed | a post with a key that was refused twice, and mended at once, left a gap |
 | [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |
+| [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
