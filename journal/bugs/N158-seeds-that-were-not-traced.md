@@ -33,3 +33,6 @@ Seed 94000584 had a needless suspect. The gap for a guess began 17 s too early, 
 The leader now states that with its guess, and every node keeps it (`Guess`). `GuessedTimeTest.alsoIfOnlyOtherNodesThanTheFirstLanesKnowWhenTheTimeWasLastSure` shows it.
 
 Seed 96001353 leaves a suspect where every order of a race fails, under the gap of a silent source whose later events were refused. It was not traced, and is in `seeds.csv`.
+
+Of 10,000 new seeds from 97000000, 9,983 passed. Nine failures were V23, one was V5 and one N415. Six were not traced: four leave a suspect where every order of a race fails, one withdraws a true violation after a `clock` gap,
+and in one the oracle finds no gap for a newcomer's refused event, after a guess of the time that was far behind. One of each kind is in `seeds.csv`.

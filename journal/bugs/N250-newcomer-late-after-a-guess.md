@@ -19,5 +19,6 @@ Every node reads the same clocks and gets the same messages in both. In the seco
 
 **The oracle** knew of no guess that is wrong by seconds, and demanded these events. After a guess that a fault explains, it now excuses two kinds of refusal, and still demands a gap for each:
 a newcomer's events that the lost time dates before the outage, and events whose time or tag is over 1 s ahead of a guess that lost over 1 s.
+A model that checked this accepted the argument, but found that the second excuse never ended. It now ends once cluster time has gained on that guess.
 
 **Test.** Seed 91006214 in `seeds.csv`, and `NewcomerAfterAGuessTest`.

@@ -1,6 +1,6 @@
 # N356: a voter that was drained while it was cut off left its troubles firing
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that followed the runbooks on real processes. The fix of [N220](N220-troubles-of-a-voter-that-was-cut-off.md) had missed it.
 
@@ -12,4 +12,6 @@ State: fixed
 
 **Test.** `TroubleWatchTest.oneThatWasDrainedEndsItsTroublesOnce`, and `CouriersTest`. The repeat has no test.
 
-**Cost.** If other troubles last then, a webhook's list lacks them for up to 5 minutes. If the node is stopped before the cut heals, nothing ends its list until the leader's changes.
+**Cost.** If other troubles last then, a webhook's list lacks them for up to 5 minutes.
+
+**Left.** If the node is stopped before the cut heals, nothing ends its list until the leader's changes.

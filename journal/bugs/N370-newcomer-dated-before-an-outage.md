@@ -1,6 +1,6 @@
 # N370: a newcomer's events were put before an outage that they followed
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that traced [N250](N250-newcomer-late-after-a-guess.md), with a scripted run of the simulator. It was not tried on real processes.
 
@@ -18,4 +18,7 @@ A gap for every newcomer that began before the guess was simpler. But it would h
 
 **Cost.** Clock readings, heartbeats and the file `clock` have three more numbers.
 
-**Left.** Nothing that can be known. If the guess is *ahead*, the events of a source that started before the outage, and was cut off until after it, are dated too late. They look just like those of one that started in it.
+The first form missed agents' logs, which was [N440](N440-agents-newcomer-dated-before-an-outage.md).
+
+**Left.** If the guess is *ahead*, the events of a source that started before the outage, and was cut off until after it, are dated too late. They look just like those of one that started in it, so only a gap for both would cover them.
+From reading, posts with their own times and Kafka's records get no such gap either, if their hosts' clocks also come back behind. No test shows these.

@@ -289,9 +289,9 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N353](N353-look-up-shows-no-time.md) | fixed | Look up said "judged up to [object HTMLTimeElement] UTC" |
 | [N354](N354-upgrade-forgets-a-childs-until.md) | partly fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
 | [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
-| [N356](N356-drained-stand-in-leaves-troubles.md) | fixed | a voter that was drained while it was cut off left its troubles firing |
+| [N356](N356-drained-stand-in-leaves-troubles.md) | partly fixed | a voter that was drained while it was cut off left its troubles firing |
 | [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
-| [N370](N370-newcomer-dated-before-an-outage.md) | fixed | a newcomer's events were put before an outage that they followed |
+| [N370](N370-newcomer-dated-before-an-outage.md) | partly fixed | a newcomer's events were put before an outage that they followed |
 | [N371](N371-stop-on-a-slow-network-taken-for-a-rate.md) | fixed | a short stop on a slow network was taken for a rate |
 | [N372](N372-queued-probes-end-a-trial.md) | fixed | probes that had waited out a leader's pause made it guess the time |
 | [N390](N390-gap-before-another-orders-failure.md) | fixed | a gap that could avert another order's failure did not hold a violation back |
@@ -302,6 +302,11 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N400](N400-bad-verdict-keeps-a-webhook-down.md) | fixed | a verdict that crashed its webhook kept all others from it |
 | [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
 | [N411](N411-starting-node-resets-a-client.md) | fixed | a node that was starting could reset a client's connection |
+| [N413](N413-out-of-memory-after-a-dismissal.md) | open | a shard that was full of doubt at times stayed so after a dismissal |
+| [N414](N414-client-cut-off-with-a-minority.md) | open | posts without times from a client that was cut off from the cluster, or from one node, were blamed |
+| [N415](N415-one-id-with-two-totals.md) | open | one violation was reported with two totals |
+| [N416](N416-slow-links-and-posts-without-times.md) | open | two scenarios of the check of promises fail, for causes that were not traced |
 | [N420](N420-mended-post-leaves-a-gap.md) | fixed | a post with a key that was refused twice, and mended at once, left a gap |
 | [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |
 | [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
+| [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |

@@ -52,4 +52,4 @@ Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N1
 
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
-- `faultcheck` once failed a lawful mass loss of 1,107 drops. Reading its check did not show why, and it was not reproduced.
+- `faultcheck` fails a run in which its cramped source drops over 1,000 events in a second, as after a long outage. That is a lawful mass loss, but the check expects each drop to keep its keys. It has happened with 1,107 and 1,035 drops, and it failed `LocalFaultsTest` on two cores that others used too, where recovery was slow.

@@ -27,3 +27,5 @@ The two tests of rounding were seen to fail without their fix.
 
 **Left.** These stay in doubt until a dismissal, which errs only towards suspects: a binding with a dropped event, a gap from before the upgrade, a rule in which parents have instances, and one whose events lack keys in two different ways.
 `DoubtLifetimeTest.andIfTheParentHasAnInstance` is the known bug.
+
+A fix for parents with instances, and for drops, was built: after a lull no level has an instance, so the same proof holds. It passed the known bug's test, but no tester or new seed had tried it, so it was not kept.

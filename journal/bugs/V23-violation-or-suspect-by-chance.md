@@ -45,11 +45,25 @@ holes in the first form of `Unmoved`: two steps in one nanosecond, a gap that st
 
 Three tests had put only `hold` in a `delayed` gap, and demanded suspects of failures that no hold can change. Their gaps now hold `capture`, or their `close` lies in the gap, and they expect what they did.
 
+## Races with the moved events
+
+A run of 10,000 seeds had 23 such failures. Eight were traced, and in each the scout's violation was true.
+
+| Cause | Now | Test |
+|---|---|---|
+| A moved event has a bound of 1 s, and so races with most steps near it. Any race kept the doubt | A race counts only if both of its events can change the row in its life (`Leeway.isTangled`) | `GapsAndOtherOrdersTest.aMovedEventThatCanChangeNothingSavesNothingThoughItRaces` |
+| Other events raced, under a gap that moved only events that read | Such a gap changes no order's instance | `norDoesARaceCountWhereOnlyEventsThatReadWereMoved` |
+| The failing event's type was held for posts, and the rule's other types were not | The scout waits, which is [N360](N360-scout-and-a-retried-post.md) | There |
+
+That costs one byte in a case that has error bounds. The next 10,000 seeds had nine such failures.
+
+**What failed.** A failure was to stand if the gap could only have started its instance earlier. But an event that leaves no mark may then have ended the instance, and a search of short traces found that false violation once in 85,000.
+A mended form was not tested enough to keep.
+
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
 - The overdue source turns out to have a `clock` gap, and an event of it races with a step of that very binding. Seed 61000244 showed it.
 - It has a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
-Seed 93003278 has a `clock` gap and a timeout, and 92002122 a `clock` gap and an event. Neither was traced.
-After the last change, 3 of 1,200 new seeds broke the strict oracle: that one, 92002809 and 92002994.
+Of the nine, 97000711 is in `seeds.csv`. None was traced.

@@ -39,3 +39,10 @@ A model that reviewed this proposed that an emitter that cannot sign should give
 It passed `ProofsTest` and 1,800 simulator seeds, whose sources never tag that fast. On real processes it was far worse than the bug: see [N291](N291-fast-hand-offs-run-ahead.md).
 Above some 15,000 tags a second a source cannot sign, so its tags either prove by their exact time, or prove nothing. The second breaks the promise that tagged hand-offs are conclusive, with no fault and at once.
 The first goes wrong once in 256 ties. A tag with room for its source's name would end both, but the contract makes a tag a time.
+
+## Seen again
+
+Seed 97004638 has the first case: one tag lifted two sources' events to neighbouring times, and a false timeout followed. It is in `seeds.csv`.
+
+`faultcheck/run all` once had two false violations for one of its hand-offs, whose tag it works out from the clock. Such a time passes for a given source's signature once in 65,536, and that run had some 15,000 of them.
+That is the likely cause, but the history does not keep the incarnation that would prove it.

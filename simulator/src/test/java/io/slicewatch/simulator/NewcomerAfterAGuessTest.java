@@ -2,14 +2,18 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,7 +55,34 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
         .containsExactly(Map.of("door", "back"));
   }
 
-  private void unlockInAnOutage(Duration wallError) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 11_000})
+  void theSameHoldsForAnAgentsLog(int behindMs) {
+    lockAndLosePower(Duration.ofMillis(-behindMs));
+    long unlockedNs = world.trueTimeNs() - behindMs * 1_000_000L;
+    run(5000);
+    cluster.hosts().forEach(cluster::boot);
+    run(20_000);
+    Post.OwnTimes times = new Post.OwnTimes(1_000_000, Post.ABSENT, true);
+    Post post =
+        new Posted(RuleSet.compile(RULES))
+            .line("", "unlock", "front", unlockedNs, Post.ABSENT, false)
+            .as(Post.Numbering.CLIENT, 1, 0, times);
+    Post.Relay relay = new Post.Relay(1, 0, true, List.of(), Set.of(), "a-host", null);
+    Post batch = new Post(post.schemas(), post.parts(), post.values(), null, relay);
+    long nowNs = world.host(0).monotonicNs();
+    PostDesk.Submit submit = new PostDesk.Submit(batch, false, false, nowNs, nowNs);
+    assertThat(new Operator(cluster).await(PostDesk.address(0), submit, Duration.ofSeconds(10)))
+        .containsInstanceOf(Post.Taken.class);
+    openBothDoors();
+
+    assertThat(subscriber.verdicts()).isNotEmpty();
+    assertThat(subscriber.violations()).noneMatch(one -> one.binding().containsValue("front"));
+    assertThat(subscriber.verdicts().stream().allMatch(Verdict::isViolation))
+        .isEqualTo(behindMs == 0);
+  }
+
+  private void lockAndLosePower(Duration wallError) {
     Application guard = connect("guard", "lock");
     run(10_000);
     guard.emit("lock", Map.of("door", "front"));
@@ -62,6 +93,10 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
     cluster.hosts().forEach(Host::losePower);
     cluster.hosts().forEach(host -> host.setWallError(wallError));
     run(10_000);
+  }
+
+  private void unlockInAnOutage(Duration wallError) {
+    lockAndLosePower(wallError);
     Application keys =
         new Application(
             cluster, "keys", List.of(RuleSet.compile(RULES).event("unlock")), 1 << 20, 100);
@@ -69,6 +104,10 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
     run(5000);
     cluster.hosts().forEach(cluster::boot);
     run(20_000);
+    openBothDoors();
+  }
+
+  private void openBothDoors() {
     Application visitor = connect("visitor", "open");
     visitor.emit("open", Map.of("door", "front"));
     visitor.emit("open", Map.of("door", "back"));

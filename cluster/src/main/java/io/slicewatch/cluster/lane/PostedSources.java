@@ -110,6 +110,13 @@ final class PostedSources {
     return source;
   }
 
+  /** Opens a relayed log, whose batch has events from this time on. */
+  Source openLog(Post post, Post.Part log, long earliestNs, long nowNs) {
+    Source source = open(post, log, nowNs);
+    registry.brings(source, earliestNs);
+    return source;
+  }
+
   /**
    * Waits for a source with its own times while its post is turned away, which is no fault of its
    * own. That may be its first contact.

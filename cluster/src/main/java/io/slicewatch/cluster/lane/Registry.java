@@ -139,10 +139,11 @@ final class Registry {
           new Note.Opened(
               ref, hello.source().encode(), hello.visit(), first, first, earliestNs(hello, nowNs)));
       source = draft.state().source(ref);
+      source.firstSeenNs = nowNs;
       if (bringsNothingOld(hello)) {
         watch.promised(source, draft.state().floorNs(source), nowNs);
-      } else if (source.countsBack()) {
-        gaps.doubtCountingBack(source, hello.earliestNs());
+      } else if (ref >= 0) {
+        brings(source, hello.earliestNs());
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
@@ -152,6 +153,13 @@ final class Registry {
     }
     watch.heard(source);
     return source;
+  }
+
+  /** A source has events from this time on. A log's hello tells neither that, nor their types. */
+  void brings(Source source, long earliestNs) {
+    if (source.countsBack()) {
+      gaps.doubtCountingBack(source, earliestNs);
+    }
   }
 
   private static long earliestNs(Request.Hello hello, long nowNs) {

@@ -77,7 +77,7 @@ final class Relays {
       return new Post.Taken(0, false, Map.of(), 0, 0);
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
-    Source source = sources.open(post, log, nowNs);
+    Source source = sources.openLog(post, log, earliestNs, nowNs);
     source.usualLagNs = relay.delayNs() + Protocol.PERIOD_NS;
     relay.losses().forEach(loss -> record(loss, source, promisedNs, nowNs));
     relay

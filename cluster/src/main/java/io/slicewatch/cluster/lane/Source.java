@@ -63,6 +63,9 @@ final class Source {
    */
   long statedNs = Long.MAX_VALUE;
 
+  /** When it was new to this primary, or 0 if an earlier one knew it. */
+  long firstSeenNs;
+
   /** What the lane had taken for its promise when that last fell. */
   long promiseAtFallNs = Long.MIN_VALUE;
 

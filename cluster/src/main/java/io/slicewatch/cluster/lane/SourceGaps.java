@@ -88,7 +88,8 @@ final class SourceGaps {
    */
   void doubtCountingBack(Source source, long earliestNs) {
     long untilNs = clock.guess().overlapUntilNs();
-    if (earliestNs <= untilNs) {
+    boolean isNew = source.ref() >= 0 || source.firstSeenNs >= clock.guess().atNs();
+    if (isNew && earliestNs <= untilNs) {
       long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
       stretch(source.info.name(), source.declarations.names, fromNs, untilNs, Gap.Reason.CLOCK);
     }

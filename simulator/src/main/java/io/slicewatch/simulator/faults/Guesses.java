@@ -91,6 +91,7 @@ final class Guesses implements Network.Observer {
         allow(from.node());
         allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
       }
+      tenants.forEach(tenant -> tenant.history().noteTime(world.trueTimeNs(), reading.clusterNs()));
       allLostTheTime = false;
       answeredNs = world.trueTimeNs();
       aheadNs = nowAheadNs;

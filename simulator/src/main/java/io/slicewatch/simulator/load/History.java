@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one tenant's clients did, and what was done to them. It holds nothing that a node said. */
 public final class History {
+  private static final long MOST_CLOCK_ERROR_NS = 100_000_000;
+
   /**
    * A fault that may make a gap whose keys are unknown.
    *
@@ -38,6 +40,7 @@ public final class History {
   private boolean wrongNodeClocks;
   private long guessedAtNs;
   private long guessNs;
+  private long regainedAtNs;
   private final BitSet givenUp = new BitSet();
   private final Set<String> suspended = new HashSet<>();
   private final Map<Integer, Long> answersNs = new HashMap<>();
@@ -61,6 +64,7 @@ public final class History {
   private boolean isTooFarAhead(Emission emission) {
     long clusterNs = guessNs + Math.max(0, emission.happenedNs() - guessedAtNs);
     return guessNs != 0
+        && emission.happenedNs() <= regainedAtNs
         && Math.max(emission.readingNs(), emission.tag().timeNs()) - clusterNs
             > Protocol.MAX_AHEAD_NS;
   }
@@ -69,6 +73,14 @@ public final class History {
   public void noteTimeLost(long trueNs, long clusterNs) {
     guessedAtNs = trueNs;
     guessNs = clusterNs;
+    regainedAtNs = Long.MAX_VALUE;
+  }
+
+  /** A leader gives this time. Once that has gained on the guess, the guess excuses no more. */
+  public void noteTime(long trueNs, long clusterNs) {
+    if (clusterNs - guessNs - (trueNs - guessedAtNs) > MOST_CLOCK_ERROR_NS) {
+      regainedAtNs = Math.min(regainedAtNs, trueNs);
+    }
   }
 
   /** The true time at which a newcomer first heard from the cluster, and otherwise 0. */
