@@ -16,7 +16,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |
 | The node shares its machine | `--cores`, `--memory` | Some of the machine lies idle |
 
-`error_ms` goes the other way: own times are exact unless the client says how wrong they are. That keeps a post's verdicts equal to those of `check` on the same lines.
+`error_ms` is 50 unless the client states another. It was 0, which kept a post's verdicts equal to those of `check` on the same lines, and made 5 ms of skew a false violation ([W15](bugs/W15-own-times-counted-as-exact.md)).
 
 | Trades | Switch | Against |
 |---|---|---|

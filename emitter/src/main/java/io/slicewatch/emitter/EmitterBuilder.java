@@ -82,15 +82,19 @@ public final class EmitterBuilder {
   // Lets a bridge keep the times at which its events really happened. It is off because the caller
   // must then promise, and is trusted about its clock. Turn it on when the events happened
   // elsewhere or earlier. See journal/relayed-logs.md.
-  /** For bridges: the caller gives times by {@link Event#at}, and calls {@link Emitter#promise}. */
+  /**
+   * For bridges: the caller gives times by {@link Event#at}, and calls {@link Emitter#promise}. The
+   * times may be wrong by up to 50 ms, either way.
+   */
   public EmitterBuilder ownTimes() {
-    return ownTimes(Duration.ZERO);
+    return ownTimes(Duration.ofNanos(Protocol.DEFAULT_OWN_ERROR_NS));
   }
 
-  // With an error, a failure that hangs on a closer order is a suspect and not a false violation.
-  // It is 0 by default, as for a file, since only the caller knows its clocks. Give one whenever
-  // the times come from more than one clock. See journal/relayed-logs.md.
-  /** Like {@link #ownTimes()}, for times that may be wrong by up to so much, either way. */
+  /**
+   * Like {@link #ownTimes()}, for times that may be wrong by up to so much, either way. A failure
+   * that hangs on a closer order is a suspect. Give zero only if one clock dates all of a rule's
+   * events.
+   */
   public EmitterBuilder ownTimes(Duration error) {
     require(
         !error.isNegative() && error.compareTo(MAX_OWN_ERROR) <= 0,

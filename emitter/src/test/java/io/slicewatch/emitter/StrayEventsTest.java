@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.time.Duration;
 import static io.slicewatch.emitter.Holds.hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +16,7 @@ class StrayEventsTest {
 
   @Test
   void aBridgesStrayIsAGapAtItsOwnTimeOfASourceThatPromisesAndClosesWithTheBridge() {
-    Emitter bridge = host.connect(Holds.source().ownTimes());
+    Emitter bridge = host.connect(Holds.source().ownTimes(Duration.ZERO));
     long happenedNs = host.trueTimeNs();
     host.run(6000);
     assertThat(bridge.event(OTHER).at(happenedNs).set("id", "k").emit())
@@ -38,7 +39,7 @@ class StrayEventsTest {
 
   @Test
   void aBridgeSendsNothingPastALateStrayUntilTheLaneHasIt() {
-    Emitter bridge = host.connect(Holds.source().ownTimes());
+    Emitter bridge = host.connect(Holds.source().ownTimes(Duration.ZERO));
     long happenedNs = host.trueTimeNs();
     host.run(6000);
     host.hopNs = 5_000_000;

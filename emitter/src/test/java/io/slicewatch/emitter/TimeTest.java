@@ -181,7 +181,7 @@ class TimeTest {
 
   @Test
   void aBridgesOverflowBeforeItsFirstContactCoversItsTimesAndMovesNoLaterOne() {
-    Emitter emitter = host.start(Holds.source().ownTimes().knownDrops(0));
+    Emitter emitter = host.start(Holds.source().ownTimes(Duration.ZERO).knownDrops(0));
     long ownNs = host.trueTimeNs() - 60_000 * MS;
     for (int i = 0; i < 5000; i++) {
       hold(emitter, "filler").at(ownNs + i).emit();
@@ -209,7 +209,7 @@ class TimeTest {
 
   @Test
   void ownTimesAreKeptExactlyAndABrokenPromiseIsRefused() {
-    Emitter emitter = host.connect(Holds.source().ownTimes());
+    Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ZERO));
     long baseNs = emitter.clusterTimeNs() - 10_000 * MS;
     hold(emitter, "a").at(baseNs + 10).emit();
     hold(emitter, "earlier").at(baseNs + 5).emit();
@@ -249,7 +249,7 @@ class TimeTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anOwnTimeThatASuspendedHostTookForTheFutureIsCoveredByAGap(boolean promises) {
-    Emitter emitter = host.connect(Holds.source().ownTimes());
+    Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ZERO));
     emitter.promise(promises ? host.trueTimeNs() : 0);
     host.suspend(5000);
     long ownNs = host.trueTimeNs();
@@ -307,7 +307,7 @@ class TimeTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anEventThatIsDroppedForItsTagKeepsItsOwnTime(boolean isConnected) {
-    EmitterBuilder source = Holds.source().ownTimes();
+    EmitterBuilder source = Holds.source().ownTimes(Duration.ZERO);
     Emitter emitter = isConnected ? host.connect(source) : host.start(source);
     long ownNs = host.trueTimeNs();
     emitter.promise(ownNs - 200 * MS);

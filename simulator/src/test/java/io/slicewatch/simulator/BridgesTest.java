@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.EmitStatus;
@@ -57,6 +58,22 @@ class BridgesTest {
   }
 
   @Test
+  void aFewMillisecondsOfSkewAreNoViolationByDefault() {
+    Emitter guard = connect(EmitterHost.small("guard").ownTimes().declare(LOCK));
+    Emitter visitor = connect(EmitterHost.small("visitor").ownTimes().declare(OPEN));
+    long nowNs = world.trueTimeNs();
+    // The first open truly comes 2 ms before its lock, whose clock is 5 ms behind.
+    guard.event(LOCK).at(nowNs - 3 * MS).set("id", "skewed").emit();
+    guard.event(LOCK).at(nowNs).set("id", "planted").emit();
+    visitor.event(OPEN).at(nowNs).set("id", "skewed").emit();
+    visitor.event(OPEN).at(nowNs + 120 * MS).set("id", "planted").emit();
+
+    assertThat(verdicts())
+        .extracting(verdict -> verdict.binding().get("id"), Verdict::isViolation)
+        .containsExactlyInAnyOrder(tuple("skewed", false), tuple("planted", true));
+  }
+
+  @Test
   void aTagProvesNothingAboutASourceThatWasLiftedToAnotherTime() {
     assertThat(verdictsAfterLifts(1000)).singleElement().matches(Verdict::suspect);
   }
@@ -80,8 +97,11 @@ class BridgesTest {
   }
 
   private Emitter connect(EventType type, int errorMs) {
-    EmitterBuilder builder =
-        EmitterHost.small(type.schema().name()).ownTimes(Duration.ofMillis(errorMs)).declare(type);
+    return connect(
+        EmitterHost.small(type.schema().name()).ownTimes(Duration.ofMillis(errorMs)).declare(type));
+  }
+
+  private Emitter connect(EmitterBuilder builder) {
     Emitter bridge =
         new EmitterHost(world, world.addHost(100 + bridges.size()), cluster.endpoints())
             .start(builder);

@@ -32,7 +32,7 @@ class LaggingBridgeTest extends ClusterScenario {
   private Emitter startBridge() {
     Emitter bridge =
         new EmitterHost(world, world.addHost(100), cluster.endpoints())
-            .start(EmitterHost.small("bridge").ownTimes().declare(HOLD));
+            .start(EmitterHost.small("bridge").ownTimes(Duration.ZERO).declare(HOLD));
     assertThat(world.runUntil(bridge::isWatched, Duration.ofSeconds(10))).isTrue();
     return bridge;
   }

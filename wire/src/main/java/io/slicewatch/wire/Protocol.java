@@ -49,6 +49,9 @@ public final class Protocol {
   /** A record whose time is less certain than this, either way, is a gap. */
   public static final long MAX_ERROR_NS = 1_000_000_000L;
 
+  /** The error bound, each way, of times that a source gives itself, unless it states another. */
+  public static final long DEFAULT_OWN_ERROR_NS = 50_000_000;
+
   /** How often a source sends a frame, until its lane asks for another {@link Reply.Cadence}. */
   public static final long PERIOD_NS = 250_000_000;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
+import java.time.Duration;
 import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
@@ -20,8 +21,8 @@ final class Straggler {
 
   static void play(Run run) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(run.workload.seed());
-    Source asker = run.connect("asker", builder -> builder.declare(Types.ASK).ownTimes());
-    Source answerer = run.connect("straggler", builder -> builder.declare(Types.ANSWER).ownTimes());
+    Source asker = run.connect("asker", builder -> builder.declare(Types.ASK).ownTimes(Duration.ZERO));
+    Source answerer = run.connect("straggler", builder -> builder.declare(Types.ANSWER).ownTimes(Duration.ZERO));
     long firstNs = Math.max(asker.emitter.connected().join(), answerer.emitter.connected().join());
     while (asker.emitter.clusterTimeNs() <= firstNs) {
       Thread.sleep(10);

@@ -72,7 +72,7 @@ final class Vanisher {
             "{\"event\":\"repay\",\"loan\":\"%s\",\"time\":\"%s\"}"
                 .formatted(next.key(), Times.format(next.timeNs())));
       }
-      posts.post(lines, "&types=repay&promise=" + Times.format(nowNs));
+      posts.post(lines, "&types=repay&error_ms=0&promise=" + Times.format(nowNs));
       if (nowNs > endNs) {
         return nowNs;
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -41,6 +42,7 @@ record PostOptions(
           "error_ms",
           "on_arrival",
           "types");
+  private static final long DEFAULT_ERROR_MS = NANOSECONDS.toMillis(Protocol.DEFAULT_OWN_ERROR_NS);
   private static final long MAX_ERROR_MS = 86_400_000;
 
   /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
@@ -68,10 +70,7 @@ record PostOptions(
     // delay could then make a false violation. Use it when the events really do happen as the
     // cluster takes them, as in a test. See journal/http-events.md.
     boolean onArrival = flag(call, "on_arrival");
-    // With error_ms, a failure that hangs on a closer order is a suspect. It is 0 by default, as
-    // for a file, since only the client knows its clock. Give it whenever rules compare two
-    // sources' times. See journal/switches.md.
-    long errorNs = MILLISECONDS.toNanos(call.number("error_ms", 0, MAX_ERROR_MS));
+    long errorNs = MILLISECONDS.toNanos(call.number("error_ms", DEFAULT_ERROR_MS, MAX_ERROR_MS));
     // A key or numbers make a retry count once. They are off because only the client can give them,
     // and the lane must remember each. Use one of them in any client that retries. See
     // journal/http-events.md.

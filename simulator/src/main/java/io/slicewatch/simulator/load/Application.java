@@ -248,7 +248,7 @@ public final class Application {
             .bufferBytes(bufferBytes)
             .knownDrops(knownDrops)
             .maxEventBytes(1_000);
-    Emitter opened = process.start(lag == null ? builder : builder.ownTimes());
+    Emitter opened = process.start(lag == null ? builder : builder.ownTimes(Duration.ZERO));
     incarnation =
         name + "#" + HexFormat.of().toHexDigits(process.newestIncarnation() ^ Long.MIN_VALUE);
     return opened;

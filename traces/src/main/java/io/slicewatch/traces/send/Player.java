@@ -1,5 +1,6 @@
 package io.slicewatch.traces.send;
 
+import java.time.Duration;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
@@ -82,7 +83,7 @@ public final class Player {
     bySource = new Emitter[recording.summary().sources()];
     typesBySource.forEach((source, types) -> {
       EmitterBuilder builder = builders.apply(recording.sources.name(source));
-      builder.declare(types).ownTimes().maxEventBytes(Math.max(64, recording.maxEventBytes()));
+      builder.declare(types).ownTimes(Duration.ZERO).maxEventBytes(Math.max(64, recording.maxEventBytes()));
       if (typesBySource.size() > MAX_OWN_CONNECTIONS) {
         builder.sharedConnection();
       }
