@@ -1,10 +1,10 @@
 package io.slicewatch.emitter;
 
-import java.time.Duration;
 import static io.slicewatch.emitter.Holds.hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.wire.Request;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package io.slicewatch.simulator;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;

@@ -1,11 +1,11 @@
 package io.slicewatch.faultcheck.load;
 
-import java.time.Duration;
 import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Span;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -21,8 +21,10 @@ final class Straggler {
 
   static void play(Run run) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(run.workload.seed());
-    Source asker = run.connect("asker", builder -> builder.declare(Types.ASK).ownTimes(Duration.ZERO));
-    Source answerer = run.connect("straggler", builder -> builder.declare(Types.ANSWER).ownTimes(Duration.ZERO));
+    Source asker =
+        run.connect("asker", builder -> builder.declare(Types.ASK).ownTimes(Duration.ZERO));
+    Source answerer =
+        run.connect("straggler", builder -> builder.declare(Types.ANSWER).ownTimes(Duration.ZERO));
     long firstNs = Math.max(asker.emitter.connected().join(), answerer.emitter.connected().join());
     while (asker.emitter.clusterTimeNs() <= firstNs) {
       Thread.sleep(10);

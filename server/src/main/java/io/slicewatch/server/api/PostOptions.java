@@ -1,9 +1,9 @@
 package io.slicewatch.server.api;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.Post;

@@ -1,6 +1,5 @@
 package io.slicewatch.traces.send;
 
-import java.time.Duration;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
@@ -10,6 +9,7 @@ import io.slicewatch.emitter.EventType;
 import io.slicewatch.wire.BigEndian;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,10 @@ public final class Player {
     bySource = new Emitter[recording.summary().sources()];
     typesBySource.forEach((source, types) -> {
       EmitterBuilder builder = builders.apply(recording.sources.name(source));
-      builder.declare(types).ownTimes(Duration.ZERO).maxEventBytes(Math.max(64, recording.maxEventBytes()));
+      builder
+          .declare(types)
+          .ownTimes(Duration.ZERO)
+          .maxEventBytes(Math.max(64, recording.maxEventBytes()));
       if (typesBySource.size() > MAX_OWN_CONNECTIONS) {
         builder.sharedConnection();
       }
