@@ -3,7 +3,6 @@ package io.slicewatch.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.Post;
@@ -42,7 +41,7 @@ record PostOptions(
           "error_ms",
           "on_arrival",
           "types");
-  private static final long DEFAULT_ERROR_MS = NANOSECONDS.toMillis(Protocol.DEFAULT_OWN_ERROR_NS);
+  private static final long DEFAULT_ERROR_MS = Protocol.DEFAULT_OWN_ERROR_NS / 1_000_000;
   private static final long MAX_ERROR_MS = 86_400_000;
 
   /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
