@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Add these files to the cluster's rules, or replace those with the same base names, and return"
           + " once they are in force.",
-      "The cluster's other files stay."
+      "The cluster's other files stay. Without --prune, a file that shares no rule with the one it"
+          + " would replace is refused while that one has live instances."
     })
 final class ApplyCommand implements Callable<Integer> {
   @Mixin RuleChangeOptions change;

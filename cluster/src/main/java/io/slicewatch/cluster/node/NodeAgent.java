@@ -124,7 +124,7 @@ public final class NodeAgent implements Actor {
         witnesses.before(new Directory(this::served, clock, context.random())));
     keepProbingClock();
     context.every(HealthCheck.TICK_NS, () -> health.tick(map));
-    context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
+    context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
     context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.node;
 
+import java.util.function.Consumer;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
@@ -34,11 +37,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
  * other change of rules has come in between, and otherwise the desk merges again, so two teams that
- * apply at once both keep their files.
+ * apply at once both keep their files. If their files have one name, the later is refused
+ * while the earlier has live instances.
  */
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
   private static final int MOST_QUEUED = 16;
+  private static final int MOST_NAMED_RULES = 5;
   private static final int MOST_RULE_CHARS = 16 << 20;
   private static final long LANE_PATIENCE_NS = Duration.ofSeconds(1).toNanos();
 
@@ -54,20 +59,24 @@ public final class RuleDesk implements Actor {
       Apply apply,
       ClusterMap base,
       RuleFileMerge merge,
+      RuleSet before,
       RuleSet rules,
       Map<String, Long> firstUseNs,
       Set<Integer> lanesAwaited) {}
 
   private final Context context;
   private final Programs programs;
+  private final ClusterClock clock;
   private final ArrayDeque<Apply> queue = new ArrayDeque<>();
   private @Nullable Job job;
   private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
+  private @Nullable InstanceCheck instanceCheck;
 
-  RuleDesk(Context context, Programs programs) {
+  RuleDesk(Context context, NodeServices services) {
     this.context = context;
-    this.programs = programs;
+    this.programs = services.programs();
+    this.clock = services.clock();
   }
 
   public static Address address(int node) {
@@ -96,6 +105,7 @@ public final class RuleDesk implements Actor {
           finishDryRun();
         }
       }
+      case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
       case Reply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
       case Reply.Overtaken _ when job != null -> {
@@ -129,12 +139,57 @@ public final class RuleDesk implements Actor {
     ClusterMap map =
         prepared != null && prepared.version() > apply.map.version() ? prepared : apply.map;
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
-    Set<Integer> awaited = new HashSet<>();
-    job = new Job(apply, map, merge, compile(map, merge), new HashMap<>(), awaited);
-    if (!apply.request.dryRun()) {
-      context.send(Address.agent(context.self().node()), changeFor(job));
+    RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
+    Job started =
+        new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
+    Request change = changeFor(started);
+    job = started;
+    Map<String, List<String>> displaced = merge.displacedRules(before, started.rules);
+    if (displaced.isEmpty() || apply.request.prune() || map.shards().isEmpty()) {
+      proceed(started, change);
       return;
     }
+    Set<String> rules = new HashSet<>();
+    displaced.values().forEach(rules::addAll);
+    Consumer<InstanceCheck.Finding> decide =
+        finding -> {
+          instanceCheck = null;
+          if (finding == InstanceCheck.Finding.NONE) {
+            proceed(started, change);
+          } else {
+            finish(started, refusal(displaced, finding));
+            startNext();
+          }
+        };
+    instanceCheck = new InstanceCheck(context, clock, map, rules, decide);
+  }
+
+  private static Reply refusal(Map<String, List<String>> displaced, InstanceCheck.Finding finding) {
+    List<String> rules = displaced.values().stream().flatMap(List::stream).toList();
+    int named = Math.min(rules.size(), MOST_NAMED_RULES);
+    return new Reply.Refused(
+        ("nothing was changed: the cluster already has %s, with none of the rules that you gave."
+                + " Replacing that would remove %s%s, and %s.\nIf those rules are someone else's,"
+                + " rename your file. To remove them, first run `slicewatch rules remove %s`.")
+            .formatted(
+                String.join(" and ", displaced.keySet()),
+                String.join(", ", rules.subList(0, named)),
+                named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
+                finding == InstanceCheck.Finding.SOME
+                    ? "forget live instances"
+                    : "may forget live instances, since a shard has not judged the latest events",
+                String.join(" ", displaced.keySet())),
+        false);
+  }
+
+  /** Asks the leader for the change, or in a dry run the lanes for their past. */
+  private void proceed(Job started, Request change) {
+    if (!started.apply.request.dryRun()) {
+      context.send(Address.agent(context.self().node()), change);
+      return;
+    }
+    ClusterMap map = started.base;
+    Set<Integer> awaited = started.lanesAwaited;
     map.lanes().forEach(lane -> awaited.add(lane.id()));
     map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.AskPast()));
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
@@ -164,7 +219,7 @@ public final class RuleDesk implements Actor {
   private Request changeFor(Job started) {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
-    RuleEdit edit = RuleEdit.between(rulesBefore(started), started.rules);
+    RuleEdit edit = RuleEdit.between(started.before, started.rules);
     boolean small = 2L * edit.text().length() < Change.chars(files);
     if (small) {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
@@ -174,9 +229,7 @@ public final class RuleDesk implements Actor {
         files, started.apply.request.fresh(), small ? edit : null, last.number());
   }
 
-  private RuleSet rulesBefore(Job started) {
-    return programs.compile(started.base, started.base.changes().getLast().ruleFiles());
-  }
+  
 
   private void finishDryRun() {
     if (laneTimeout != null) {
@@ -213,7 +266,7 @@ public final class RuleDesk implements Actor {
           rule.name(), rule.triggers().stream().anyMatch(t -> typesBefore.contains(t.event())));
     }
     List<RuleOutcome> outcomes =
-        RuleChange.between(rulesBefore(done), done.rules).stream()
+        RuleChange.between(done.before, done.rules).stream()
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
     List<String> warnings =

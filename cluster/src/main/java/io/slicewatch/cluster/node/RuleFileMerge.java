@@ -1,5 +1,10 @@
 package io.slicewatch.cluster.node;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HashMap;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.syntax.RuleCompiler;
@@ -54,6 +59,30 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
             .sorted()
             .toList();
     return new RuleFileMerge(files, given.keySet(), removed);
+  }
+
+  /**
+   * The rules that would go because a given file takes the name of theirs, and shares no rule with
+   * it. That is how one team's {@code main.rules} meets another's.
+   *
+   * @return the rules' names, by the present file that has them
+   */
+  Map<String, List<String>> displacedRules(RuleSet before, RuleSet after) {
+    Map<String, String> fileByRule = new HashMap<>();
+    after.rules().forEach(rule -> fileByRule.put(rule.name(), rule.place().file()));
+    Map<String, List<String>> displaced = new TreeMap<>();
+    Set<String> edited = new HashSet<>();
+    for (Rule rule : before.rules()) {
+      String file = RuleFile.baseName(rule.place().file());
+      String fileAfter = fileByRule.get(rule.name());
+      if (file.equals(fileAfter)) {
+        edited.add(file);
+      } else if (fileAfter == null && given.contains(file)) {
+        displaced.computeIfAbsent(file, _ -> new ArrayList<>()).add(rule.name());
+      }
+    }
+    displaced.keySet().removeAll(edited);
+    return displaced;
   }
 
   private static Map<String, String> byBaseName(Map<String, String> files) {

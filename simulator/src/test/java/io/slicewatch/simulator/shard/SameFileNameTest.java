@@ -1,0 +1,98 @@
+package io.slicewatch.simulator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterEach;
+import java.util.Map;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.Reply;
+
+/** A second team applies a file with the name of the first team's. */
+class SameFileNameTest {
+  private static final String FIRST =
+      """
+      event hold(id: key) event capture(id: key)
+      rule settled per id { expect hold followed by capture within 30s }
+      """;
+  private static final String SECOND =
+      "event job(id: key) rule once per id { expect job at most once in any 1m }";
+
+  private final ShardRig rig = new ShardRig(FIRST);
+  private final Application bank = rig.source("bank", "hold", "capture");
+
+  @AfterEach
+  void shutDown() {
+    rig.close();
+  }
+
+  @Test
+  void itIsRefusedFromTheFirstEventUntilTheLastInstanceHasEnded() {
+    bank.emit("hold", Map.of("id", "h"));
+
+    assertRefused(apply(Map.of("team/all", SECOND)), "remove settled, and forget live instances");
+    assertRefused(
+        ask(new Request.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
+    rig.run(35);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("h");
+    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(Reply.Applied.class);
+  }
+
+  @Test
+  void itIsRefusedWhileAShardCannotTell() {
+    rig.world.network().setFilter((_, _, message) -> message instanceof ShardStatus);
+
+    assertRefused(apply(Map.of("all", SECOND)), "may forget live instances");
+  }
+
+  @Test
+  void oneTwinIsEnoughToTell() {
+    int silent = rig.copies().getFirst().node();
+    rig.world
+        .network()
+        .setFilter((from, _, message) -> message instanceof ShardStatus && from.node() == silent);
+
+    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(Reply.Applied.class);
+  }
+
+  @Test
+  void pruningReplacesItAllTheSame() {
+    bank.emit("hold", Map.of("id", "h"));
+
+    assertThat(ask(new Request.ApplyRules(Map.of("all", SECOND), List.of(), true, false, false)))
+        .isInstanceOf(Reply.Applied.class);
+  }
+
+  @Test
+  void rulesMayMoveToAnotherFileAndAnEditMayDropOne() {
+    bank.emit("hold", Map.of("id", "h"));
+
+    assertThat(apply(Map.of("all", SECOND, "bank", FIRST))).isInstanceOf(Reply.Applied.class);
+    String other = "event ask(id: key) rule asked per id { expect ask at most once }";
+    assertThat(apply(Map.of("bank", FIRST + other))).isInstanceOf(Reply.Applied.class);
+    assertThat(apply(Map.of("bank", other))).isInstanceOf(Reply.Applied.class);
+  }
+
+  private Message apply(Map<String, String> files) {
+    return ask(new Request.ApplyRules(files, false, false));
+  }
+
+  private Message ask(Request request) {
+    return rig.operator.await(request).orElseThrow();
+  }
+
+  private void assertRefused(Message reply, String words) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            refused -> {
+              assertThat(refused.message()).contains(words);
+              assertThat(refused.retry()).isFalse();
+            });
+    assertThat(rig.cluster.map().inForce().ruleFiles()).isEqualTo(Map.of("all", FIRST));
+  }
+}
