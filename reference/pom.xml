@@ -9,7 +9,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>slicewatch-reference</artifactId>
-  <description>Test support: a naive interpreter of the rule language, and random rules and traces.</description>
+  <description>Test support: a naive interpreter of the rule language, a brute force for gaps and races, and random rules and traces.</description>
 
   <dependencies>
     <dependency>
