@@ -88,8 +88,8 @@ public final class EveryHistory {
   }
 
   /**
-   * The times, in order, of the steps that a checker has to judge: the deadlines and accepted events
-   * that fail as stamped, with the dropped events or without.
+   * The times, in order, of the steps that a checker has to judge: the deadlines and accepted
+   * events that fail as stamped, with the dropped events or without.
    */
   public List<Long> failingStepsNs() {
     List<Long> stepsNs = new ArrayList<>(failuresAsStamped(false));

@@ -81,7 +81,8 @@ public final class RandomSlices {
     List<Event> events = new ArrayList<>();
     for (long timeNs : timesNs(random.nextInt(2, mostEvents + 1), races)) {
       String type = pick(types);
-      Map<String, Object> fields = UncertainSlice.fields(rules.event(type), () -> random.nextInt(4));
+      Map<String, Object> fields =
+          UncertainSlice.fields(rules.event(type), () -> random.nextInt(4));
       events.add(
           new Event(
               TraceEvent.of(type, "s" + random.nextInt(4), timeNs, fields),

@@ -37,7 +37,9 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
   private static final List<Long> NUMBERS = List.of(0L, 1L, 2L, 3L, -9L, 9L);
   private static final List<String> TEXTS = List.of("", "x", "0", "é", KEY, "y");
 
-  /** An event that happened within a bound of its time. Of a dropped one only the keys are known. */
+  /**
+   * An event that happened within a bound of its time. Of a dropped one only the keys are known.
+   */
   public record Event(TraceEvent stamped, int boundNs, boolean isDropped) {
     long earliestNs() {
       return stamped.timeNs() - boundNs;
@@ -102,7 +104,8 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
                   event.isDropped ? ", dropped" : ""));
     }
     for (Gap gap : gaps) {
-      text.append("%n  gap of %s, %d to %d ms".formatted(gap.types, ms(gap.fromNs), ms(gap.untilNs)));
+      text.append(
+          "%n  gap of %s, %d to %d ms".formatted(gap.types, ms(gap.fromNs), ms(gap.untilNs)));
     }
     return text.toString();
   }
