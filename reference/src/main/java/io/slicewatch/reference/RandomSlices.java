@@ -14,6 +14,7 @@ import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -99,8 +100,8 @@ public final class RandomSlices {
     return new UncertainSlice(rules, events, gaps);
   }
 
-  private TreeSet<Long> timesNs(int count, boolean areCrowded) {
-    TreeSet<Long> timesNs = new TreeSet<>();
+  private Set<Long> timesNs(int count, boolean areCrowded) {
+    Set<Long> timesNs = new TreeSet<>();
     for (int tick = random.nextInt(1, 5); timesNs.size() < count; ) {
       timesNs.add(near(tick));
       tick += random.nextInt(areCrowded ? 2 : 5) == 0 ? 0 : random.nextInt(1, 4);
