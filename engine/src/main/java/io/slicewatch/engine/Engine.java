@@ -95,7 +95,7 @@ public interface Engine extends Instances, AutoCloseable {
 
   /**
    * Moves to the program for a longer history, or for the same one with its last time fixed.
-   * Interrupted rules are finished first.
+   * Interrupted rules are finished first, unless they have been removed.
    */
   void setProgram(Program program);
 

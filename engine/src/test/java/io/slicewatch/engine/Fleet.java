@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fleet {
 
-  private final Program program;
+  private Program program;
+  private @Nullable Program later;
+  private long laterFromNs;
   private final @Nullable RandomGenerator random;
   private final Sources sources = new Sources();
   private final List<Engine> engines = new ArrayList<>();
@@ -63,12 +65,25 @@ public final class Fleet {
     return new Fleet(program, random);
   }
 
+  /** Has the engines move to a program with the same versions, in mid-step, at a place. */
+  public Fleet learning(Program next, long placeNs) {
+    later = next;
+    laterFromNs = placeNs;
+    return this;
+  }
+
   /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
   public List<Verdict> run(Collection<? extends Input> inputs, long untilNs) {
     engines.add(engine(PositionRange.ALL));
     turns = new SplittableRandom(program.seed());
     long lastNs = Long.MIN_VALUE;
     for (Input input : inputs.stream().sorted(Input.ORDER).toList()) {
+      if (later != null && input.placeNs() >= laterFromNs) {
+        flush();
+        program = later;
+        later = null;
+        engines.forEach(engine -> engine.setProgram(program));
+      }
       if (random != null && input.placeNs() > lastNs && random.nextInt(6) == 0) {
         advance(random.nextBoolean() ? lastNs : input.placeNs() - 1);
         inspectSomeRows();

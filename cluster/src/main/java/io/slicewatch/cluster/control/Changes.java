@@ -42,10 +42,14 @@ final class Changes {
     return change;
   }
 
-  /** Starts a change of rules, which must be based on the rules in force. None may be pending. */
-  static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request) {
+  /**
+   * Starts a change of rules, which must be based on the rules in force. None may be pending.
+   *
+   * @param drained versions to {@link #retire}, for which a run of edits may leave no other turn
+   */
+  static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request, Set<Integer> drained) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
-    return begin(slim(map), files, request.edit(), Set.of(), request.fresh());
+    return begin(slim(map), files, request.edit(), drained, Map.of(), request.fresh());
   }
 
   /** Starts a change that adds lanes. */
@@ -55,7 +59,12 @@ final class Changes {
 
   /** Starts a change that stops routing events to rule versions that have nothing left to do. */
   static ClusterMap retire(ClusterMap map, Set<Integer> versions) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, versions, false);
+    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, versions, Map.of(), false);
+  }
+
+  /** Starts a change that stops versions of removed rules before the time of their removal. */
+  static ClusterMap stopEarly(ClusterMap map, Map<Integer, Long> stopsNs) {
+    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, Set.of(), stopsNs, false);
   }
 
   private static ClusterMap begin(
@@ -63,16 +72,15 @@ final class Changes {
       Map<String, String> files,
       @Nullable RuleEdit edit,
       Set<Integer> retired,
-      boolean fresh) {
+ Map<Integer, Long> earlyStopsNs,
+ boolean fresh) {
     Change last = map.inForce();
     Change next =
         new Change(
             last.number() + 1,
             files,
             edit,
-            retired,
-            fresh,
-            Change.UNDECIDED,
+            retired, earlyStopsNs, fresh, Change.UNDECIDED,
             Set.of(),
             false,
             true);

@@ -150,7 +150,7 @@ final class Requests {
     } else if (change.number() > rules.after()) {
       return new Reply.Overtaken();
     }
-    draft.set(Changes.changeRules(map, rules));
+    draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
     return changeRules(draft.map(), rules);
   }
 

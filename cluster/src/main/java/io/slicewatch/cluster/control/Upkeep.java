@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import java.util.Map;
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.Heirs;
 import io.slicewatch.cluster.control.balance.LoadHistory;
@@ -59,6 +60,7 @@ final class Upkeep {
     if (!map.logs().isEmpty()) {
       history.advance(map);
       map = placeShards(tendLogs(map));
+      map = stopRunaways(map);
       map = knowsLoads() ? addLanes(map) : map;
       map = round % ROUNDS_BETWEEN_TRIMS == 0 ? checkpoints.trim(map) : map;
       map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
@@ -175,12 +177,25 @@ final class Upkeep {
   /** A replaced rule version makes no instances, so once no shard has any, it never will again. */
   private ClusterMap retireRules(ClusterMap map) {
     Set<Integer> drained = history.drainedEverywhere(map);
-    map.changes().forEach(change -> drained.removeAll(change.retired()));
+    
     if (drained.isEmpty() || Changes.isPending(map)) {
       return map;
     }
     note("retire " + drained.size() + " replaced rule versions, whose instances have all ended");
     return Changes.retire(map, drained);
+  }
+
+  /**
+   * A removed rule judges all that came before its removal, which a runaway may need hours for.
+   * Where it stops instead is decided here, so that all copies and replays report the same gap.
+   */
+  private ClusterMap stopRunaways(ClusterMap map) {
+    Map<Integer, Long> stopsNs = history.runawayStopsNs(map);
+    if (stopsNs.isEmpty() || Changes.isPending(map)) {
+      return map;
+    }
+    note("stop " + stopsNs.size() + " removed rule versions, which are far behind");
+    return Changes.stopEarly(map, stopsNs);
   }
 
   private ClusterMap removeDrained(ClusterMap before) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.map;
 
+import java.util.Objects;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     change the map may keep only the {@code edit}, and this is then empty
  * @param edit how the rules differ from those before, or null if most of them do
  * @param retired the indexes of replaced rule versions that have no instance left, and stop here
+ * @param earlyStopsNs by index, where each version of a removed rule stops that was too far behind
+ *     to reach its removal
  * @param fresh whether the operator declared that new and changed rules have no past
  * @param effectiveNs 1 ns after the greatest marker, or {@link #UNDECIDED}
  * @param typesBefore the event types that any lane accepted with an earlier time
@@ -25,6 +28,7 @@ public record Change(
     Map<String, String> ruleFiles,
     @Nullable RuleEdit edit,
     Set<Integer> retired,
+    Map<Integer, Long> earlyStopsNs,
     boolean fresh,
     long effectiveNs,
     Set<String> typesBefore,
@@ -32,6 +36,11 @@ public record Change(
     boolean adjusts) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
+
+  /** Earlier releases stored no early stops. */
+  public Change {
+    earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
+  }
 
   /** A change that is known only by its whole files. */
   public Change(
@@ -41,7 +50,7 @@ public record Change(
       long effectiveNs,
       Set<String> typesBefore,
       boolean inForce) {
-    this(number, ruleFiles, null, Set.of(), fresh, effectiveNs, typesBefore, inForce, true);
+    this(number, ruleFiles, null, Set.of(), Map.of(), fresh, effectiveNs, typesBefore, inForce, true);
   }
 
   /** The size of some rule files. */
@@ -51,15 +60,15 @@ public record Change(
 
   public Change withFiles(Map<String, String> files) {
     return new Change(
-        number, files, edit, retired, fresh, effectiveNs, typesBefore, inForce, adjusts);
+        number, files, edit, retired, earlyStopsNs, fresh, effectiveNs, typesBefore, inForce, adjusts);
   }
 
   public Change decidedAt(long timeNs) {
     return new Change(
-        number, ruleFiles, edit, retired, fresh, timeNs, typesBefore, inForce, adjusts);
+        number, ruleFiles, edit, retired, earlyStopsNs, fresh, timeNs, typesBefore, inForce, adjusts);
   }
 
   public Change putInForce(Set<String> types) {
-    return new Change(number, ruleFiles, edit, retired, fresh, effectiveNs, types, true, adjusts);
+    return new Change(number, ruleFiles, edit, retired, earlyStopsNs, fresh, effectiveNs, types, true, adjusts);
   }
 }

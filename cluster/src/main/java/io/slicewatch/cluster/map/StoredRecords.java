@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredRecords {
   /** Older formats differ only in lacking components, such as {@link Change#adjusts}. */
-  private static final byte FORMAT = 3;
+  private static final byte FORMAT = 4;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 

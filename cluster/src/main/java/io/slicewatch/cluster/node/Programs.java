@@ -92,6 +92,7 @@ public final class Programs {
         fromNs(change),
         past,
         change.retired(),
+        change.earlyStopsNs(),
         edit == null ? null : edit.removed(),
         change.adjusts());
   }

@@ -172,11 +172,12 @@ final class Checker {
     for (int rule = 0; rule < beforeNs.length; rule++) {
       long cutNs = Math.max(0, parts.cutNs(rule));
       lagNs = Math.max(lagNs, awaitsRacers(rule, frontiers) ? 0 : frontiers.ofRule(rule) - cutNs);
-      if (merging || (cutNs < limitNs(rule, frontiers) && !stormTurns.isInRaces(rule))) {
-        progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
-        // A rule that did not move waits for the disk, whose reply brings another turn.
-        more |= parts.cutNs(rule) > beforeNs[rule];
-      } else if (stormTurns.isOverwhelmed(rule, frontiers.ofRule(rule) - cutNs)) {
+      boolean hasInput = cutNs < limitNs(rule, frontiers) && !stormTurns.isInRaces(rule);
+      // A rule that did not move waits for the disk, whose reply brings another turn.
+      more |= hasInput && parts.cutNs(rule) > beforeNs[rule];
+      if (merging
+          || (hasInput && !stormTurns.isInStorm(rule))
+          || stormTurns.isOverwhelmed(rule, frontiers.ofRule(rule) - cutNs)) {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
       }
     }
@@ -358,6 +359,11 @@ final class Checker {
             intake.busyBytes(),
             digests.upgrade());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
+  }
+
+  /** See {@link StormTurns#isInStorm}. */
+  boolean isInStorm(int rule) {
+    return stormTurns.isInStorm(rule);
   }
 
   Intake intake() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.TreeMap;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
@@ -69,13 +70,25 @@ final class Reports {
         steps.work(),
         LoadSample.split(rows, home.range),
         hotKeys,
-        parts.isWhole() ? drained(parts.whole()) : List.of());
+        parts.isWhole() ? drained(parts.whole()) : List.of(),
+ runawayStopsNs());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
   private long lagNs() {
     long takenNs = Math.max(0, checker.intake().frontiers().commonNs());
     return checker.lagNs() + Math.max(0, home.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
+  }
+
+  private Map<Integer, Long> runawayStopsNs() {
+    Map<Integer, Long> stopsNs = new TreeMap<>();
+    for (RuleVersion rule : home.program().rules()) {
+      long cutNs = checker.parts().cutNs(rule.index());
+      if (rule.removedNs() != Long.MAX_VALUE && cutNs < rule.untilNs() - 1 && checker.isInStorm(rule.index())) {
+        stopsNs.put(rule.index(), Math.max(rule.fromNs(), Math.max(0, cutNs) + 1));
+      }
+    }
+    return stopsNs;
   }
 
   private static List<Integer> drained(Engine engine) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.Map;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 
@@ -16,6 +17,8 @@ import java.util.List;
  * @param work the positions of a sample of its steps, in no order
  * @param rowSplit the split that about halves the rows, or the last position if none would help
  * @param drainedRules the indexes of replaced rule versions that have nothing left in this copy
+ * @param runawayStopsNs by index, the first time that is yet to be judged for each version that has
+ *     been removed and is still in a storm
  */
 public record ShardLoad(
     long copy,
@@ -29,7 +32,8 @@ public record ShardLoad(
     List<Long> work,
     long rowSplit,
     List<HotKey> hotKeys,
-    List<Integer> drainedRules)
+    List<Integer> drainedRules,
+    Map<Integer, Long> runawayStopsNs)
     implements Message {
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */

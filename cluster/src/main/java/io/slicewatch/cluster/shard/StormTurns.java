@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.engine.Engine;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -105,9 +106,22 @@ final class StormTurns {
     return parts.engines().stream().anyMatch(engine -> engine.isInterrupted(rule));
   }
 
-  /** Whether a rule is held so far behind its frontier that the lanes should slow down. */
+  /** Whether a rule has more timers, children, races or verdicts than a turn has room for. */
+  boolean isInStorm(int rule) {
+    return holds(rule) || isInRaces(rule) || home.storms.has(home.program().rule(rule).name());
+  }
+
+  /**
+   * Whether a storm has put a rule so far behind its frontier that the lanes should slow down. They
+   * never do for one that is being removed, since the removal needs their time to move on.
+   */
   boolean isOverwhelmed(int rule, long lagNs) {
-    return lagNs > EXCUSED_LAG_NS && (holds(rule) || isInRaces(rule));
+    return lagNs > EXCUSED_LAG_NS && isInStorm(rule) && !isBeingRemoved(home.program().rule(rule));
+  }
+
+  private boolean isBeingRemoved(RuleVersion rule) {
+    return rule.removedNs() != Long.MAX_VALUE
+        || home.services.programs().latest(home.map()).latest().rule(rule.name()).isEmpty();
   }
 
   /** Whether a rule stays at its cut while its races are replayed, turn by turn. */

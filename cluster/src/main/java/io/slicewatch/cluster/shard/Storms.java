@@ -48,6 +48,11 @@ final class Storms {
     return raisedWhileFull < VERDICTS_WHEN_FULL;
   }
 
+  /** Whether a rule has lately raised so many verdicts that it takes short steps. */
+  boolean has(String rule) {
+    return !stepNsByRule.isEmpty() && stepNsByRule.containsKey(rule);
+  }
+
   /** The most event time that a rule may cover in this turn. */
   long stepNs(String rule) {
     Long stepNs = stepNsByRule.isEmpty() ? null : stepNsByRule.get(rule);

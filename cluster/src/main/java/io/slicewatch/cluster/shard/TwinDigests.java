@@ -82,11 +82,13 @@ final class TwinDigests {
         // A copy that has loaded its state again passes the same times again.
         if (engine.cutNs(rule.index()) == Engine.ABANDONED) {
           sum.rules.set(rule.index());
-          sum.mayDiffer |= cutNs < rule.untilNs();
+          sum.mayDiffer |= cutNs < rule.verdictsUntilNs();
         } else if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
           sum.rules.set(rule.index());
           List<Gap> gaps = engine.gaps().gapsThatCount(rule.index());
           sum.mayDiffer |= gaps.stream().anyMatch(Gap::isLocal);
+          // The twin may have come this far before it heard that the rule was stopped early.
+          sum.mayDiffer |= rule.untilNs() < rule.verdictsUntilNs() && cutNs < rule.removedNs();
           sum.lossNs = Math.min(sum.lossNs, lossNs(gaps, cutNs));
           sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
         }

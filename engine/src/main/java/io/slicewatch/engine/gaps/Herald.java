@@ -87,7 +87,7 @@ final class Herald {
   /** A version that has stopped has forgotten which gaps it allowed for, but a newer may know. */
   private boolean isNewsToStopped(RuleVersion rule, Stretch span) {
     RuleVersion newest = engine.program().rulesNamed(rule.name()).getLast();
-    return span.gap().fromNs() < rule.untilNs()
+    return span.gap().fromNs() < rule.verdictsUntilNs()
         && span.untilNs() >= rule.fromNs()
         && !(newest.fromNs() <= span.gap().fromNs()
             && newest.untilNs() > span.atNs()

@@ -92,9 +92,9 @@ final class Interruptions {
     }
   }
 
-  /** Takes every rule to the end of its input. Until the next turn only the sink can stop one. */
-  void finish() {
+  /** Takes some rules to the end of their input. Until the next turn only the sink can stop one. */
+  void finish(IntPredicate wanted) {
     allowed = _ -> false;
-    rules().stream().forEach(this::resume);
+    rules().stream().filter(wanted).forEach(this::resume);
   }
 }

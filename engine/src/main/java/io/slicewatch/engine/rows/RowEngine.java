@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -62,6 +63,7 @@ public final class RowEngine implements Engine {
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
   private final Caveats caveats;
+  private final EarlyStops earlyStops;
   private long firstReleaseCutNs = BEGINNING;
   private boolean open = true;
 
@@ -74,7 +76,8 @@ public final class RowEngine implements Engine {
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
     this.verdicts = new VerdictQueue(sink);
-    this.caveats = new Caveats(this, verdicts);
+    this.earlyStops = new EarlyStops(this, verdicts);
+    this.caveats = new Caveats(this, earlyStops);
     this.races = new Races(this, store.slabs, store.pages, caveats);
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
@@ -138,6 +141,11 @@ public final class RowEngine implements Engine {
 
     @Override
     public boolean getAsBoolean() {
+      if (next < block.size() && block.timeNs(next) >= run.untilNs) {
+        // The rule has been stopped early, before the event that it was in the middle of.
+        run.unfinished = null;
+        run.stoppedAtTrigger = -1;
+      }
       store.blocks++;
       loop.apply(block, next, only);
       next = takeStop(run);
@@ -237,6 +245,7 @@ public final class RowEngine implements Engine {
       watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
     caveats.beforeAdvance(program.rule(rule), timeNs);
+    earlyStops.beforeAdvance(program.rule(rule), timeNs);
     if (!verdicts.flush(program.rule(rule).name())) {
       return false;
     }
@@ -295,8 +304,9 @@ public final class RowEngine implements Engine {
 
   @Override
   public void setProgram(Program next) {
-    interruptions.finish();
     int rules = next.rules().size();
+    // A removed rule may have endless work, and the new program changes none of its lines.
+    interruptions.finish(rule -> rule >= rules || next.rule(rule).removedNs() == Timer.NEVER);
     for (RuleRun run : started) {
       if (run.index >= rules || next.rule(run.index).key() != run.rule.key()) {
         throw new IllegalArgumentException("the new program lacks " + run.rule);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Caveats;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -55,7 +56,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   public Scout(Engine engine, VerdictSink sink, long patienceNs, LongPredicate room) {
     this.engine = engine;
     this.program = engine.program();
-    this.sink = new Caveats(engine, sink);
+    this.sink = new Caveats(engine, new EarlyStops(engine, sink));
     this.patienceNs = patienceNs;
     this.room = room;
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.Map;
 import io.slicewatch.rules.RuleSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedTypes the names of the event types that the cluster accepted before that time. For
  *     a new or changed rule that uses one, the past is a gap. Empty for {@code --fresh}.
  * @param retired the indexes of replaced versions that have no instance left, and stop here
+ * @param earlyStopsNs by index, versions of removed rules that are to stop at an earlier time than
+ *     that of their removal
  * @param removed null if {@code rules} is the whole set. Otherwise it holds only the rules and
  *     declarations that differ from those before, and these are the names of the rules that are
  *     gone
@@ -23,10 +26,16 @@ public record AppliedRules(
     long fromNs,
     Set<String> acceptedTypes,
     Set<Integer> retired,
+    Map<Integer, Long> earlyStopsNs,
     @Nullable List<String> removed,
     boolean adjusts) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
+
+  /** A change that stops nothing early. */
+  public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes, Set<Integer> retired, @Nullable List<String> removed, boolean adjusts) {
+    this(rules, fromNs, acceptedTypes, retired, Map.of(), removed, adjusts);
+  }
 
   /** A whole set of rules. */
   public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {

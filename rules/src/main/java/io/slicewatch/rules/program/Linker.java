@@ -66,8 +66,9 @@ final class Linker {
     change.retired().forEach(index -> versions.get(index).stopAt(timeNs));
     for (String name : removed) {
       current.remove(name);
-      versionsByName.getOrDefault(name, List.of()).forEach(version -> version.stopAt(timeNs));
+      versionsByName.getOrDefault(name, List.of()).forEach(version -> version.removeAt(timeNs));
     }
+    change.earlyStopsNs().forEach((index, stopNs) -> versions.get(index).stopAt(stopNs));
     draining.removeIf(version -> version.untilNs != Long.MAX_VALUE);
     connect(timeNs);
   }

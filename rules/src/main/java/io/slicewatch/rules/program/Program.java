@@ -22,6 +22,7 @@ public final class Program {
   private final Hasher64 hasher;
   private final List<AppliedRules> history;
   private final List<RuleVersion> rules;
+  private final List<RuleVersion> stoppedEarly;
   private final List<EventType> types;
   private final Map<String, List<EventType>> typesByName;
   private final Map<String, EventType> latestTypes;
@@ -34,6 +35,7 @@ public final class Program {
     Linker linker = new Linker();
     history.forEach(linker::apply);
     this.rules = linker.finish();
+    this.stoppedEarly = rules.stream().filter(rule -> rule.untilNs() < rule.verdictsUntilNs()).toList();
     this.types = List.copyOf(linker.types);
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
@@ -80,6 +82,11 @@ public final class Program {
   /** The versions of the rule of this name, oldest first. */
   public List<RuleVersion> rulesNamed(String name) {
     return rulesByName.getOrDefault(name, List.of());
+  }
+
+  /** The versions that stop before their removal. See {@link RuleVersion#verdictsUntilNs()}. */
+  public List<RuleVersion> stoppedEarly() {
+    return stoppedEarly;
   }
 
   /** Every event type, by index. */

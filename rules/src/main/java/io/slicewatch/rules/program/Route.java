@@ -149,7 +149,7 @@ public final class Route {
   public boolean takesLateNews(long timeNs, long originalNs) {
     return timeNs >= untilNs
         && untilNs == rule.untilNs()
-        && earliestNs(originalNs) < untilNs
+        && earliestNs(originalNs) < rule.verdictsUntilNs()
         && kind != Kind.READER;
   }
 

@@ -168,6 +168,20 @@ public final class RuleVersion {
     return untilNs;
   }
 
+  /** The time at which its rule was removed, if it was still running then. */
+  public long removedNs() {
+    return history.removedNs;
+  }
+
+  /**
+   * The time before which it may have given verdicts. That is later than {@link #untilNs()} only if
+   * it was too far behind to reach its removal, and so was {@linkplain AppliedRules#earlyStopsNs
+   * stopped early}. Engines may have passed that stop before they heard of it.
+   */
+  public long verdictsUntilNs() {
+    return removedNs() == Long.MAX_VALUE ? untilNs : removedNs();
+  }
+
   /** Whether the time before {@link #fromNs()} is a gap for this version. */
   public boolean pastIsGap() {
     return !pastGapTypes.isEmpty();

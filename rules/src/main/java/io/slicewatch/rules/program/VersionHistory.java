@@ -54,6 +54,7 @@ final class VersionHistory {
 
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
+  long removedNs = Long.MAX_VALUE;
 
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;
@@ -96,6 +97,11 @@ final class VersionHistory {
     for (int trigger = 0; trigger < openByTrigger.size(); trigger++) {
       connect(trigger, next.apply(openByTrigger.get(trigger).type), timeNs);
     }
+  }
+
+  void removeAt(long timeNs) {
+    removedNs = untilNs == Long.MAX_VALUE ? timeNs : removedNs;
+    stopAt(timeNs);
   }
 
   void stopAt(long timeNs) {

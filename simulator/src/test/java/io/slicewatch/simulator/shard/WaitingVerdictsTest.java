@@ -36,14 +36,15 @@ class WaitingVerdictsTest {
       """;
 
   @Test
-  void theyStayWithinTheNodesMemoryThoughTheRuleIsRemovedAndNoneIsLost() {
+  void theyStayWithinTheNodesMemoryThoughTheRuleIsReplacedAndNoneIsLost() {
     Shape shape = new Shape(NODES, NODES, 1, 2, MEMORY_BYTES, Duration.ofSeconds(30));
     try (ShardRig rig = new ShardRig(CALM + NAGGING, shape)) {
       Application source = rig.source("clock", "arm");
       rig.world.network().setFilter((_, _, message) -> message instanceof VerdictMessage.Publish);
       rig.play(KEYS, 1, i -> source.emit("arm", Map.of("id", LONG_KEY + i)));
       rig.run(2);
-      assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", CALM), false, false)))
+      String once = CALM + NAGGING.replace("\" -> armed", "\" -> done");
+ assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", once), true, false)))
           .get()
           .isNotInstanceOf(Reply.Refused.class);
       rig.run(2);

@@ -117,7 +117,7 @@ public final class LoadHistory {
     return reports.get(copy);
   }
 
-  /** The replaced rule versions of which every range has reported that it has nothing left. */
+  /** The replaced rule versions, not yet retired, of which no range has anything left. */
   public Set<Integer> drainedEverywhere(ClusterMap map) {
     List<List<Integer>> reported =
         Range.of(map).stream()
@@ -126,9 +126,25 @@ public final class LoadHistory {
                     .map(ShardLoad::drainedRules)
                     .orElse(List.of()))
             .toList();
-    Set<Integer> drained = new TreeSet<>(reported.getFirst());
+    Set<Integer> drained = new TreeSet<>(reported.isEmpty() ? List.of() : reported.getFirst());
     reported.forEach(drained::retainAll);
+    map.changes().forEach(change -> drained.removeAll(change.retired()));
     return drained;
+  }
+
+  /** The earliest of the copies' {@link ShardLoad#runawayStopsNs}, less those that the map has. */
+  public Map<Integer, Long> runawayStopsNs(ClusterMap map) {
+    Map<Integer, Long> stopsNs = new TreeMap<>();
+    for (ShardLoad load : reports.values()) {
+      load.runawayStopsNs().forEach((rule, stopNs) -> stopsNs.merge(rule, stopNs, Math::min));
+    }
+    stopsNs
+        .entrySet()
+        .removeIf(stop ->
+            map.changes().stream()
+                .map(change -> change.earlyStopsNs().get(stop.getKey()))
+                .anyMatch(decidedNs -> decidedNs != null && decidedNs <= stop.getValue()));
+    return stopsNs;
   }
 
   private static boolean isRunning(ClusterMap map, @Nullable ShardCopy copy) {

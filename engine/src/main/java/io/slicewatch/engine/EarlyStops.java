@@ -1,0 +1,74 @@
+package io.slicewatch.engine;
+
+import java.util.Map;
+import java.util.List;
+import java.time.Instant;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.engine.gaps.Gap;
+
+/**
+ * Reports the gap of a rule that was {@linkplain RuleVersion#verdictsUntilNs stopped before its
+ * removal}, and keeps back the rule's failures inside that gap.
+ *
+ * <p>The gap starts a little before the stop. An engine that knows of the stop gets no later event,
+ * and so cannot tell whether one races with a failure just before it.
+ */
+public final class EarlyStops implements VerdictSink {
+  private static final String REASON =
+      "this rule was removed at %s, when it had more work than the cluster could do. It was stopped"
+          + " at once, so failures from %s on may have no verdict.";
+
+  private final Engine engine;
+  private final VerdictSink sink;
+
+  public EarlyStops(Engine engine, VerdictSink sink) {
+    this.engine = engine;
+    this.sink = sink;
+  }
+
+  @Override
+  public void accept(Verdict verdict) {
+    for (RuleVersion rule : engine.program().stoppedEarly()) {
+      if (rule.key() == verdict.rule().version()
+          && gapFromNs(rule) <= verdict.timeNs()
+          && verdict.timeNs() < rule.removedNs()) {
+        return;
+      }
+    }
+    sink.accept(verdict);
+  }
+
+  @Override
+  public boolean isOverflowing() {
+    return sink.isOverflowing();
+  }
+
+  /** Call this as a rule's cut moves on to a time. Every engine gives the gap the same ID. */
+  public void beforeAdvance(RuleVersion rule, long timeNs) {
+    long removedNs = rule.verdictsUntilNs();
+    if (rule.untilNs() == removedNs || timeNs < removedNs || engine.cutNs(rule.index()) >= removedNs) {
+      return;
+    }
+    long fromNs = gapFromNs(rule);
+    VerdictId id = Verdicts.id(Binding.EMPTY, rule, fromNs, removedNs);
+    Verdict.Gap gap =
+        new Verdict.Gap(Gap.formatId(id.low() | 1), Gap.SEVERAL_SOURCES, fromNs, removedNs - 1, "abandoned");
+    sink.accept(
+        new Verdict(
+            id,
+            Verdict.Kind.INCONCLUSIVE,
+            Verdicts.rule(engine.program(), rule, fromNs),
+            Map.of(),
+            fromNs,
+            removedNs,
+            "failures may be missing",
+            List.of(),
+            REASON.formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
+            List.of(gap)));
+  }
+
+  private static long gapFromNs(RuleVersion rule) {
+    return Math.max(rule.fromNs(), rule.untilNs() - 2 * Protocol.MAX_ERROR_NS);
+  }
+}
