@@ -18,5 +18,16 @@ Checking the ID after sending would have counted the new topic's records twice.
 **Cost.** Records wait up to 100 ms longer, and a partition moves at most about 20 MB/s. Each look asks the brokers for the topic too. A compacted topic with transactions gets a gap after each stop of over 2 s, because markers leave the
 same holes. A batch and its receipt have a new optional member. A tester saw an earlier release's command fail on it, after a new one had read its partition. It is now sent only to new ones, which no test checks.
 
-**Left.** Without `DescribeConfigs` on a topic the command warns, and takes it not to be compacted. A position from an earlier release has no epoch until its next record. On a busy topic, records from the
-moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.
+**Compaction that was not seen** (part of W8). Three ways remained in which records could be compacted away with no gap. All came from reading the code.
+
+| When | Cause | Fix |
+|---|---|---|
+| The command lacked `DescribeConfigs` | It warned, and took the topic not to be compacted | A topic counts as compacted unless its settings say that it is not |
+| Compaction was turned on while a command was paused or behind | Settings were read when the partition was opened | The look that follows holes in a backlog reads them again, and the records wait for that look. The old or the new settings make the gap |
+| A backlog of up to 37 s just after a leader was lost | "Behind" was told from the promise less the 35 s that promises then lag, though the promise had not yet fallen back | It is told from when the last look that has been reached was taken |
+
+Reading the settings every few seconds was the first idea, and would not do: a command that wakes from a pause fetches before it reads them. The look now also does the rereading for `min.insync.replicas`, which had a mechanism of its own.
+`PartitionTest` has the first two rows, and `ProgressTest` the third. Without `DescribeConfigs`, any topic with transactions now gets a gap after a stop of over 2 s.
+
+**Limits.** Kafka keeps no history of settings, so compaction that was turned off while no command ran cannot be known. A position that baf7057 stored has no epoch until its next record, so until then an unclean election that refills
+the same offsets is not seen. On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.

@@ -28,7 +28,7 @@ The admin client cannot ask for a leader's true end without rights on the whole 
 **Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes, which gives up their promised promptness for that long. A partition with too few replicas promises nothing, even if its
 producers do not ask for all. Without `DescribeConfigs`, that goes for any partition with a replica out of sync. An added partition that is written to at once is a short gap.
 
-**Left.** A record that is held up where no broker shows it breaks `--max-delay`. The violation that it would have averted is reported, and withdrawn when it comes. No test shows that. That goes for a producer that is cut off, or has longer timeouts than Kafka's defaults, and for a follower that answers the command
-but not its leader, while an older record has the greatest timestamp.
+**What no broker shows.** A producer that is cut off or down, or a follower that answers the command but not its leader, broke the default `--max-delay` of 1 s.
+[W17](W17-idle-partition-promises.md) took that default away. The delay is now the operator's statement, and includes retries and replication.
 
-A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.
+**Left.** No false violation is known. A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.

@@ -39,6 +39,12 @@ final class KafkaCommand implements Callable<Integer> {
   private static final String DEFAULT_GROUP = "slicewatch";
   private static final long LEAVE_SECONDS = 5;
 
+  /** What shows up to what time a partition is complete. */
+  enum ProgressBy {
+    CLOCK,
+    RECORDS
+  }
+
   @Parameters(paramLabel = "TOPIC", arity = "1..*", description = "The topics to read.")
   List<String> topics = List.of();
 
@@ -83,9 +89,23 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--max-delay",
       paramLabel = "DURATION",
       converter = Units.Time.class,
+      description = {
+        "The longest that a record may take from its time to Kafka, through retries and restarts."
+            + " Alerts wait as long. Required, unless --progress is records.",
+        "Then it is how far a partition's times may be out of order, and 0 by default."
+      })
+  @Nullable Duration maxDelay;
+
+  // With records, alerts need no long delay, and a writer that has stopped is waited for. It is off
+  // because rules then stand still on an idle partition. Use it if each partition has one writer,
+  // which sends heartbeats. See journal/kafka-progress.md.
+  @Option(
+      names = "--progress",
+      paramLabel = "clock|records",
       description =
-          "How long after its time a record may reach Kafka. Alerts wait as long. Default: 1s.")
-  Duration maxDelay = Duration.ofSeconds(1);
+          "What shows how far a partition is complete: the clock less --max-delay, or the times in"
+              + " its records, which need one writer and heartbeats. Default: clock.")
+  ProgressBy progress = ProgressBy.CLOCK;
 
   // Makes rules exact from the first start. It is off because an earlier record that does matter
   // would then give a false violation. Use it for a topic whose keys so far are finished. See
@@ -153,7 +173,8 @@ final class KafkaCommand implements Callable<Integer> {
             layout,
             types,
             timeError(),
-            maxDelay,
+            maxDelay(),
+            progress == ProgressBy.RECORDS,
             fresh,
             oneProducer);
     CompletableFuture<Void> stop = new CompletableFuture<>();
@@ -181,6 +202,18 @@ final class KafkaCommand implements Callable<Integer> {
   /** Two clusters in one group would each get half of a topic. */
   private String groupId() {
     return group != null ? group : DEFAULT_GROUP + "-" + cluster.client().clusterId();
+  }
+
+  /** No default is safe: a producer that is down looks like one with nothing to say. */
+  private Duration maxDelay() {
+    if (maxDelay == null && progress == ProgressBy.CLOCK) {
+      throw CommandFailure.badInput(
+          "say with --max-delay how long a record may take to reach Kafka, since a later one can"
+              + " cause a false alert. Alerts wait as long. Kafka's producers retry for 2m by"
+              + " default, and a connector may be down for longer. If each partition has one writer,"
+              + " which sends heartbeats, give --progress records instead");
+    }
+    return Objects.requireNonNullElse(maxDelay, Duration.ZERO);
   }
 
   private Duration timeError() {

@@ -51,6 +51,9 @@ class KafkaTest {
 
       event lend(book: key) event give_back(book: key)
       rule loans per book { expect lend followed by give_back within 1s }
+
+      event order(order: key) event ship(order: key)
+      rule shipped per order { expect order followed by ship within 1s }
       """;
   private static final int COUNTERS = 3;
 
@@ -69,7 +72,7 @@ class KafkaTest {
     client = new ClusterClient(cluster.endpoints(), null);
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
-      Map<String, Integer> partitions = Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1);
+      Map<String, Integer> partitions = Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1);
       List<NewTopic> topics = new ArrayList<>();
       partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
       admin.createTopics(topics).all().get();
@@ -237,6 +240,42 @@ class KafkaTest {
     Children.kill(second);
   }
 
+  /** Its connector is down for longer than the deadline, and the command restarts meanwhile. */
+  @Test
+  void aWriterThatStopsIsWaitedForIfItsRecordsAreFollowed() throws IOException {
+    ProcessBuilder command = commandWith("orders", "order,ship", "--progress=records");
+    Process relay = ready(command);
+    try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+      String record = "{'event':'%s','time':'%s','order':'%s'}";
+      Instant start = Instant.now();
+      send(producer, "orders", 0, record.formatted("order", start, "in-time"));
+      send(producer, "orders", 0, record.formatted("order", start, "forgotten"));
+      producer.flush();
+      relay.destroy();
+      relay.onExit().join();
+      relay = ready(command);
+      LockSupport.parkNanos(3_000_000_000L);
+      send(producer, "orders", 0, record.formatted("ship", start.plusMillis(500), "in-time"));
+
+      List<JsonNode> verdicts =
+          eventually(
+              () -> {
+                send(producer, "orders", 0, record.formatted("heartbeat", Instant.now(), ""));
+                return verdictsOf("shipped");
+              },
+              all -> !all.isEmpty());
+      assertThat(brief(verdicts)).containsExactly("violation forgotten");
+    }
+    Children.kill(relay);
+  }
+
+  @Test
+  void itDoesNotStartUnlessItIsToldHowLateRecordsMayBe() {
+    Processes.Ended ended = Processes.run(commandWith("absent", "lend"), "");
+    assertThat(ended.status()).isEqualTo(2);
+    assertThat(ended.err()).contains("--max-delay", "--progress records");
+  }
+
   @Test
   void aMissingTopicIsBadInput() {
     Processes.Ended ended = Processes.run(command("absent", "lend"), "");
@@ -257,21 +296,31 @@ class KafkaTest {
   }
 
   private static Process relay(String topic, String types) throws IOException {
-    Process relay = children.start(command(topic, types));
+    return ready(command(topic, types));
+  }
+
+  private static Process ready(ProcessBuilder command) throws IOException {
+    Process relay = children.start(command);
     children.awaitOutput(relay, "ready");
     return relay;
   }
 
-  /** A loaded machine may hold a producer up for longer than the default delay. */
+  /** A loaded machine may hold a producer up for seconds. */
   private static ProcessBuilder command(String topic, String types) {
-    return Processes.command(
-        "kafka",
-        topic,
-        "--bootstrap-server=" + kafka.address(),
-        "--cluster=" + cluster.endpoints().getFirst(),
-        "--group=" + topic,
-        "--types=" + types,
-        "--max-delay=4s");
+    return commandWith(topic, types, "--max-delay=4s");
+  }
+
+  private static ProcessBuilder commandWith(String topic, String types, String... options) {
+    ProcessBuilder command =
+        Processes.command(
+            "kafka",
+            topic,
+            "--bootstrap-server=" + kafka.address(),
+            "--cluster=" + cluster.endpoints().getFirst(),
+            "--group=" + topic,
+            "--types=" + types);
+    command.command().addAll(List.of(options));
+    return command;
   }
 
   private static void send(

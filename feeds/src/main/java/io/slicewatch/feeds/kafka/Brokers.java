@@ -97,13 +97,12 @@ final class Brokers implements AutoCloseable {
   /**
    * A topic's settings.
    *
+   * @param mayBeCompacted false only if its settings say that it is not
    * @param leastInSync a partition with fewer replicas in sync turns producers away
    */
-  record Policy(boolean isCompacted, int leastInSync) {
-    static final Policy DEFAULT = new Policy(false, 1);
-
+  record Policy(boolean mayBeCompacted, int leastInSync) {
     /** For a topic whose settings cannot be read, and which may need every replica. */
-    static final Policy UNKNOWN = new Policy(false, Integer.MAX_VALUE);
+    static final Policy UNKNOWN = new Policy(true, Integer.MAX_VALUE);
 
     boolean takesWrites(Copies copies) {
       return 1 + copies.followers.size() >= Math.min(leastInSync, copies.count);
@@ -205,8 +204,9 @@ final class Brokers implements AutoCloseable {
       ConfigEntry cleanup = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
       ConfigEntry least = config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
       return new Policy(
-          cleanup != null
-              && String.valueOf(cleanup.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+          cleanup == null
+              || cleanup.value() == null
+              || cleanup.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT),
           least == null || least.value() == null ? 1 : Integer.parseInt(least.value()));
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof AuthorizationException)) {
@@ -215,7 +215,8 @@ final class Brokers implements AutoCloseable {
       lacksRight.warn(
           "without DescribeConfigs on "
               + topic
-              + ", rules wait whenever one of its replicas is out of sync, and compaction is not seen");
+              + ", rules wait whenever one of its replicas is out of sync, and offsets that are"
+ + " missing from a backlog are a gap");
       return Policy.UNKNOWN;
     }
   }

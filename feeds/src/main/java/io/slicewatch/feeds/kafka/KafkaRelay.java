@@ -71,7 +71,12 @@ public final class KafkaRelay {
       long askedNs,
       Partition.Place fetched,
       CompletableFuture<Brokers.End> end,
-      CompletableFuture<Brokers.Topic> topic) {}
+      CompletableFuture<Brokers.Topic> topic,
+      @Nullable CompletableFuture<Brokers.Policy> policy) {
+    boolean isAnswered() {
+      return end.isDone() && topic.isDone() && (policy == null || policy.isDone());
+    }
+  }
 
   /** A partition that the group has given to this relay. */
   private static final class Assigned {
@@ -79,7 +84,6 @@ public final class KafkaRelay {
     final CompletableFuture<Partition> opening;
     @Nullable Partition partition;
     @Nullable Look look;
-    @Nullable CompletableFuture<Brokers.Policy> policy;
 
     Assigned(Relay relay, CompletableFuture<Partition> opening) {
       this.relay = relay;
@@ -245,19 +249,6 @@ public final class KafkaRelay {
     }
   }
 
-  /** An operator may lower the number of replicas that it needs, so that producers can go on. */
-  private void rereadPolicy(TopicPartition id, Assigned entry, Partition partition) {
-    CompletableFuture<Brokers.Policy> asked = entry.policy;
-    if (asked == null) {
-      entry.policy =
-          CompletableFuture.supplyAsync(
-              () -> brokers.policy(id.topic()), Thread::startVirtualThread);
-    } else if (asked.isDone()) {
-      entry.policy = null;
-      partition.follow(asked.join());
-    }
-  }
-
   private void advance(TopicPartition id, Assigned entry) {
     if (entry.partition == null) {
       if (!entry.opening.isDone()) {
@@ -273,7 +264,7 @@ public final class KafkaRelay {
     }
     Partition partition = entry.partition;
     Look look = entry.look;
-    if (look != null && look.end.isDone() && look.topic.isDone()) {
+    if (look != null && look.isAnswered()) {
       entry.look = null;
       try {
         if (!look.topic.join().id().equals(partition.topic().id())) {
@@ -281,8 +272,8 @@ public final class KafkaRelay {
           return;
         }
         Brokers.Copies copies = look.topic.join().copiesOf(id);
-        if (!partition.takesWrites(copies)) {
-          rereadPolicy(id, entry, partition);
+        if (look.policy != null) {
+          partition.follow(look.policy.join(), nowNs());
         }
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
@@ -332,6 +323,7 @@ public final class KafkaRelay {
     brokers
         .describe(due.stream().map(TopicPartition::topic).collect(Collectors.toSet()))
         .forEach((name, asked) -> topics.put(name, registered(asked)));
+    Map<String, CompletableFuture<Brokers.Policy>> policies = new HashMap<>();
     Map<Integer, CompletableFuture<Boolean>> pings = new ConcurrentHashMap<>();
     brokers
         .ends(due, due.stream().filter(id -> opened(id).topic().isReplicated()).toList())
@@ -339,8 +331,14 @@ public final class KafkaRelay {
           CompletableFuture<Brokers.Topic> topic = requireNonNull(topics.get(id.topic()));
           CompletableFuture<Brokers.End> checked =
               topic.thenCompose(found -> withFollowers(end, found.copiesOf(id), pings));
-          entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic);
+          CompletableFuture<Brokers.Policy> policy =
+              opened(id).needsPolicy() ? policies.computeIfAbsent(id.topic(), this::policyOf) : null;
+          entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic, policy);
         });
+  }
+
+  private CompletableFuture<Brokers.Policy> policyOf(String topic) {
+    return CompletableFuture.supplyAsync(() -> brokers.policy(topic), Thread::startVirtualThread);
   }
 
   /** A leader that waits for a follower which has gone may hide records, and show no sign of it. */

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param client settings of Kafka's client, such as its servers and their TLS
  * @param types the event types whose rules wait for the topics, or null for all
  * @param timeError how wrong the events' times may be, either way
- * @param maxDelay how long after its time a record may reach its partition
+ * @param maxDelay how long after its time a record may reach its partition. With {@code
+ *     followsRecords}, how much earlier than one before it in its partition a record may be
+ * @param followsRecords whether a partition promises only as far as its records' own times show,
+ *     and so nothing while it is idle
  * @param fresh whether the records from before a partition's first start make no gap
  * @param oneProducer whether a partition's records without a source happened in its order
  */
@@ -28,5 +31,6 @@ public record KafkaSettings(
     @Nullable List<String> types,
     Duration timeError,
     Duration maxDelay,
+    boolean followsRecords,
     boolean fresh,
     boolean oneProducer) {}

@@ -63,6 +63,16 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
+  private boolean takesWrites = true;
+
+  /** When the last look that was answered had been asked for. */
+  private long lookedNs;
+
+  /**
+   * Some offsets before this were missing from a backlog. They were transactions' markers, or
+   * records that were compacted away unread.
+   */
+  private long holesUntil;
 
   private Brokers.Policy policy;
 
@@ -121,10 +131,8 @@ final class Partition {
       }
     }
     boolean hasHoles = next.offset() - fetchedUntil.offset > records.size();
-    if (policy.isCompacted() && hasHoles && progress.isBehind(nowNs)) {
-      // They may be transactions' markers, or records that were compacted away unread.
-      losses.clear();
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+    if (hasHoles && progress.isBehind(nowNs)) {
+      holesUntil = next.offset();
     }
     fetchedUntil = new Place(next.offset(), next.leaderEpoch().orElse(-1));
   }
@@ -137,11 +145,24 @@ final class Partition {
     losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
   }
 
-  boolean takesWrites(Brokers.Copies copies) {
-    return policy.takesWrites(copies);
+  /**
+   * Whether the next look must read the topic's settings again. An operator may have turned
+   * compaction on, or lowered the number of replicas that producers need.
+   */
+  boolean needsPolicy() {
+    return hasUncheckedHoles() || !takesWrites;
   }
 
-  void follow(Brokers.Policy newer) {
+  private boolean hasUncheckedHoles() {
+    return holesUntil > checkedUntil.offset;
+  }
+
+  /** Takes the settings that a look has read, before that look itself. */
+  void follow(Brokers.Policy newer, long nowNs) {
+    if (hasUncheckedHoles() && (policy.mayBeCompacted() || newer.mayBeCompacted())) {
+      losses.clear();
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+    }
     policy = newer;
   }
 
@@ -154,7 +175,9 @@ final class Partition {
   void looked(
       Brokers.End end, Brokers.Copies copies, Place fetchedBefore, long askedNs, long nowNs) {
     checkedUntil = fetchedBefore;
-    if (policy.takesWrites(copies)) {
+    lookedNs = askedNs;
+    takesWrites = policy.takesWrites(copies);
+    if (takesWrites) {
       progress.ended(end, askedNs, nowNs);
     }
   }
@@ -229,14 +252,16 @@ final class Partition {
         !fetched.isEmpty() && isChecked(fetched.getFirst())
             ? fetched.getFirst().place
             : checkedUntil;
+    long readUntilNs = progress.readUntilNs(next.offset);
+    boolean followsRecords = Boolean.TRUE.equals(log.followsRecords());
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
             next.offset,
             errorNs,
-            Math.max(0, progress.readUntilNs(next.offset) - log.delayNs()),
-            Math.max(0, progress.writableNs(next.offset) - log.delayNs()),
+            followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+            Math.max(0, (followsRecords ? lookedNs : progress.writableNs(next.offset)) - log.delayNs()),
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack());

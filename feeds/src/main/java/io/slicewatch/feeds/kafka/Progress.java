@@ -32,12 +32,16 @@ final class Progress {
 
   private static final int MOST_LOOKS = 1000;
 
-  private record Look(long timeNs, long end) {}
+  private record Look(long askedNs, long timeNs, long end) {}
 
   private final Deque<Look> unreached = new ArrayDeque<>();
   private final boolean isReplicated;
   private final boolean hadLostLeader;
   private long reachedNs;
+
+  /** When the last look whose end has been reached was asked for. */
+  private long caughtUpNs;
+
   private long latestNs;
   private long answeredNs;
   private long graceUntilNs;
@@ -89,7 +93,7 @@ final class Progress {
       if (unreached.size() == MOST_LOOKS) {
         unreached.removeLast();
       }
-      unreached.add(new Look(latestNs, end.offset()));
+      unreached.add(new Look(askedNs, latestNs, end.offset()));
     }
   }
 
@@ -115,6 +119,7 @@ final class Progress {
   /** The time by which every record that had arrived is before an offset, or 0. */
   long readUntilNs(long offset) {
     while (!unreached.isEmpty() && unreached.getFirst().end <= offset) {
+      caughtUpNs = unreached.getFirst().askedNs;
       reachedNs = unreached.removeFirst().timeNs;
     }
     return reachedNs;
@@ -127,7 +132,7 @@ final class Progress {
 
   /** Whether records may have lain unread for longer than a look takes. */
   boolean isBehind(long nowNs) {
-    return nowNs - heldForNs(nowNs) - reachedNs > 2 * OUTAGE_NS;
+    return nowNs - caughtUpNs > 2 * OUTAGE_NS;
   }
 
   /**

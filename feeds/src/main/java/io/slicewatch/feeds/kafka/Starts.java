@@ -167,7 +167,9 @@ final class Starts {
     Brokers.Oldest oldest = brokers.oldest(id);
     List<RelayBatch.Loss> losses = new ArrayList<>();
     if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
-      long fromNs = Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
+      // A writer whose records are followed may have been any time behind.
+      long fromNs =
+          settings.followsRecords() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
       LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
     } else {
@@ -266,7 +268,9 @@ final class Starts {
         settings.layout(),
         settings.maxDelay().toNanos(),
         null,
-        settings.oneProducer());
+        settings.oneProducer(),
+        null,
+        settings.followsRecords());
   }
 
   private long nowNs() {

@@ -50,7 +50,7 @@ class FrozenBrokerTest {
       try (var _ = awaitCall(brokers, frozen)) {
         brokers.connectTo(new Brokers.Copies(2, List.of(LIVE), List.of(FROZEN, LIVE)));
 
-        assertThat(brokers.policy("pay")).isEqualTo(Brokers.Policy.DEFAULT);
+        assertThat(brokers.policy("pay")).isEqualTo(new Brokers.Policy(false, 1));
       }
     }
   }

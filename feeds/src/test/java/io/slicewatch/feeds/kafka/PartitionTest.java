@@ -26,6 +26,9 @@ class PartitionTest implements Nodes {
 
   private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
+  /** What the brokers say of the topic. */
+  private Brokers.Policy policy = new Brokers.Policy(false, 2);
+
   @Test
   void aBatchThatIsTooLargeIsHalvedAndALoneRecordBecomesABadOne() throws InterruptedException {
     Partition partition = partition(false);
@@ -67,11 +70,49 @@ class PartitionTest implements Nodes {
     }
   }
 
+  @Test
+  void soAreThoseOfATopicWhoseSettingsCannotBeRead() throws InterruptedException {
+    policy = Brokers.Policy.UNKNOWN;
+
+    assertThat(lossesAfterHoles(open(false))).hasSize(1);
+  }
+
+  @Test
+  void andOfOneWhoseCompactionWasTurnedOnSinceItWasOpened() throws InterruptedException {
+    Partition partition = partition(false);
+    policy = new Brokers.Policy(true, 2);
+
+    assertThat(lossesAfterHoles(partition)).hasSize(1);
+  }
+
+  @Test
+  void reachingTheEndPromisesNothingIfTheRecordsAreFollowed() throws InterruptedException {
+    for (boolean followsRecords : new boolean[] {false, true}) {
+      Partition partition = open(followsRecords);
+      look(partition);
+      advanceUntil(partition, partition::isWatched);
+
+      assertThat(taken.getLast().header().promiseNs()).isEqualTo(followsRecords ? 0 : NOW_NS);
+    }
+  }
+
+  private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
+    fetch(partition, 5, 10);
+    look(partition);
+    advanceUntil(partition, () -> partition.position() == 5);
+    return taken.stream().flatMap(batch -> batch.header().losses().stream()).toList();
+  }
+
   private Partition partition(boolean isCompacted) {
+    policy = new Brokers.Policy(isCompacted, 2);
+    return open(false);
+  }
+
+  private Partition open(boolean followsRecords) {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
-    RelayedLog log = new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
-    return new Partition(
-        topic, new Brokers.Policy(isCompacted, 2), log, 0, new Relay(this), 0, Bookmark.NONE);
+    RelayedLog log =
+        new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords);
+    return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE);
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {
@@ -82,7 +123,10 @@ class PartitionTest implements Nodes {
     partition.add(records, new OffsetAndMetadata(next, Optional.of(7), ""), NOW_NS);
   }
 
-  private static void look(Partition partition) {
+  private void look(Partition partition) {
+    if (partition.needsPolicy()) {
+      partition.follow(policy, NOW_NS);
+    }
     Partition.Place fetched = partition.fetchedUntil();
     partition.looked(new Brokers.End(fetched.offset(), true, 7), ALONE, fetched, NOW_NS, NOW_NS);
   }

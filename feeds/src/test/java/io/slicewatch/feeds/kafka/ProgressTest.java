@@ -71,6 +71,16 @@ class ProgressTest {
   }
 
   @Test
+  void theWaitForALostLeaderHidesNoBacklog() {
+    look(1000, 5, true, 0);
+    nowNs += 9000 * MS;
+    look(10_000, 9, true, 1);
+    var _ = progress.readUntilNs(5);
+
+    assertThat(progress.isBehind(nowNs)).isTrue();
+  }
+
+  @Test
   void aPartitionThatHasLongBeenIdleWaitsForAFollowerToo() {
     look(60_000, 5, true, 0);
     long crashedNs = nowNs;

@@ -35,6 +35,7 @@ final class RelayedEvents {
 
   private final RelayBatch.Header header;
   private final RelayedLog log;
+  private final boolean followsRecords;
   private final long errorNs;
   private final Declarations declared;
   private final Sources names = new Sources();
@@ -65,6 +66,7 @@ final class RelayedEvents {
   RelayedEvents(RelayBatch batch, Readings rules, long skewNs) {
     header = batch.header();
     log = header.log();
+    followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
     errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
     List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
@@ -81,13 +83,26 @@ final class RelayedEvents {
     for (int i = 0; i < records.size(); i++) {
       long timeNs = read(i, records.get(i));
       if (i >= records.size() - RECORDS_THAT_PROMISE) {
-        // A record's own time may be a date to come, but the log's says when it was written.
-        backlogNs = Math.min(backlogNs, Math.min(timeNs, records.get(i).timeNs()));
+        backlogNs = Math.min(backlogNs, progressNs(timeNs, records.get(i).timeNs()));
       }
     }
     if (layout != null) {
       rules.outspelt.forEach(others -> loseOutspelt(records, Declarations.of(others, layout)));
     }
+  }
+
+  /**
+   * How far the record that was read last shows the log to have got, or {@link Long#MAX_VALUE} if
+   * it shows nothing. Its own time may be a date to come, but the log's says when it was written.
+   */
+  private long progressNs(long timeNs, long writtenNs) {
+    if (!followsRecords) {
+      return Math.min(timeNs, writtenNs);
+    }
+    long ownNs = decoder.lastTimeNs();
+    return ownNs == Events.ABSENT || ownNs > writtenNs + Protocol.MAX_AHEAD_NS
+        ? Long.MAX_VALUE
+        : Math.min(ownNs, writtenNs);
   }
 
   /** Records that an old version needs under another name are, for it, unread. */
@@ -196,7 +211,7 @@ final class RelayedEvents {
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 
     List<Post.Loss> losses = unread.losses();
-    if (hasFalseStamp || !hasTrueStamp) {
+    if (hasFalseStamp || !hasTrueStamp || followsRecords) {
       losses.addAll(unread.guessesSinceThePromise());
     }
     for (RelayBatch.Loss loss : header.losses()) {

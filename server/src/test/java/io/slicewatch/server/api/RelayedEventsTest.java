@@ -95,6 +95,26 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aWriterThatIsFollowedHasGotOnlyAsFarAsItsRecordsOwnTimes() {
+    String beat = "{\"event\":\"beat\",\"time\":\"%s\"}";
+
+    assertThat(promiseOfFollowed(beat.formatted(Words.time(at(10))))).isEqualTo(at(10) - 1);
+    assertThat(promiseOfFollowed(beat.formatted("2099-01-01T00:00:00Z"))).isZero();
+    assertThat(promiseOfFollowed(beat.formatted("soon"))).isZero();
+    assertThat(promiseOfFollowed("{\"event\":\"beat\"}")).isZero();
+    assertThat(promiseOfFollowed("not JSON")).isZero();
+  }
+
+  /** The record is written long after its time, as by a connector that catches up. */
+  private static long promiseOfFollowed(String json) {
+    RelayedLog log =
+        new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, 0, null, null, null, true);
+    RelayBatch.Entry entry = new RelayBatch.Entry(at(50), json.getBytes(UTF_8));
+    Post post = read(log, List.of(), List.of(entry), 0, 0);
+    return requireNonNull(post.parts().getFirst().ownTimes()).promiseNs();
+  }
+
+  @Test
   void theBoundOfWallClocksHasTheirDistanceFromTheClustersTime() {
     Post post = read(List.of(), List.of(record("New", 15)), 50, -600);
 
@@ -114,6 +134,12 @@ class RelayedEventsTest {
 
   private static Post read(
       List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records, long errorNs, long skewNs) {
+    RelayedLog  log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
+    return read(log, losses, records, errorNs, skewNs);
+  }
+
+  private static Post read(
+      RelayedLog log, List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records, long errorNs, long skewNs) {
     Program program =
         Program.of(
             List.of(
@@ -121,7 +147,6 @@ class RelayedEventsTest {
                 new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
             0);
     Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
-    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = new Readings(program, change, at(100));

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param host the host that it ends with, or null if there is none
  * @param oneProducer true if the records without a source happened in the log's order
  * @param home logs with the same one share a lane. It must never change. Null stands for its name
+ * @param followsRecords true if its writer may be any time behind, so that only the times that its
+ *     records give show how far that has got, and not those at which they were written
  */
 public record RelayedLog(
     String name,
@@ -27,7 +29,8 @@ public record RelayedLog(
     long delayNs,
     @Nullable String host,
     @Nullable Boolean oneProducer,
-    @Nullable String home) {
+    @Nullable String home,
+    @Nullable Boolean followsRecords) {
   /** A log whose lane goes by its name. */
   public RelayedLog(
       String name,
@@ -37,7 +40,20 @@ public record RelayedLog(
       long delayNs,
       @Nullable String host,
       @Nullable Boolean oneProducer) {
-    this(name, incarnation, types, layout, delayNs, host, oneProducer, null);
+    this(name, incarnation, types, layout, delayNs, host, oneProducer, null, null);
+  }
+
+  /** A log whose records are not followed. */
+  public RelayedLog(
+      String name,
+      long incarnation,
+      @Nullable List<String> types,
+      @Nullable TraceOptions layout,
+      long delayNs,
+      @Nullable String host,
+      @Nullable Boolean oneProducer,
+      @Nullable String home) {
+    this(name, incarnation, types, layout, delayNs, host, oneProducer, home, null);
   }
 
   /** JSON can spell half of a character, which the cluster could not store and find again. */

@@ -1,0 +1,30 @@
+# How far a Kafka partition is complete
+
+## The problem
+
+A deadline can be judged only when no earlier event is to come. An emitter says so itself. A partition's producers say nothing, so the command spoke for them: having read to the end, it promised all but the last second.
+A connector that was down for 10 s then gave 20 false violations in 20 ([W17](bugs/W17-idle-partition-promises.md)).
+
+## Options
+
+Only the last two were built.
+
+| Option | Why not |
+|---|---|
+| Detect more faults | [V9](bugs/V9-kafka-promises-too-much.md) did that twelve times. No broker can tell a producer that is down from an idle one |
+| A default of 2 minutes, Kafka's `delivery.timeout.ms` | Alerts would be two minutes late with no word of why, and a connector can be down for longer |
+| Follow each named producer | It needs the list of producers, and a way to retire one. Records are decoded on the nodes, so the lane would have to keep a promise for each. It is what shared partitions need for prompt alerts, and is not built |
+| Heartbeats in a topic of their own | Kafka orders nothing across partitions, so a heartbeat can overtake a record that is being retried |
+| **The operator states the delay** | Chosen. It fits any topic |
+| **Follow the times in each partition's records** | Chosen, as `--progress records`, for partitions with one writer |
+
+The second cost little, because a backlog already promised by its last records. It only takes away the promise from the partition's end. A stopped writer is then a source whose promise stands still: rules wait, and after the source wait it is a gap.
+
+## What had to differ from a backlog
+
+A backlog's record with no time of its own promises its Kafka timestamp. A connector that catches up stamps old events with the present, so one unreadable or untimed record would have promised past all that it still held. When records
+are followed, only a `time` member counts, and not one that is over 1 s after the record was written. For the same reason an unreadable record is a gap from the last promise, and the records from before a first start are a gap with no beginning.
+
+## Cost
+
+A promise comes from the earliest of a batch's last 64 records, so that one wrong clock cannot make it. So alerts wait for up to two heartbeats.
