@@ -72,7 +72,8 @@ class KafkaTest {
     client = new ClusterClient(cluster.endpoints(), null);
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
-      Map<String, Integer> partitions = Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1);
+      Map<String, Integer> partitions =
+          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1);
       List<NewTopic> topics = new ArrayList<>();
       partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
       admin.createTopics(topics).all().get();

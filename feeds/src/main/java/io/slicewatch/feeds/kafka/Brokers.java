@@ -216,7 +216,7 @@ final class Brokers implements AutoCloseable {
           "without DescribeConfigs on "
               + topic
               + ", rules wait whenever one of its replicas is out of sync, and offsets that are"
- + " missing from a backlog are a gap");
+              + " missing from a backlog are a gap");
       return Policy.UNKNOWN;
     }
   }

@@ -332,7 +332,9 @@ public final class KafkaRelay {
           CompletableFuture<Brokers.End> checked =
               topic.thenCompose(found -> withFollowers(end, found.copiesOf(id), pings));
           CompletableFuture<Brokers.Policy> policy =
-              opened(id).needsPolicy() ? policies.computeIfAbsent(id.topic(), this::policyOf) : null;
+              opened(id).needsPolicy()
+                  ? policies.computeIfAbsent(id.topic(), this::policyOf)
+                  : null;
           entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic, policy);
         });
   }

@@ -261,7 +261,8 @@ final class Partition {
             next.offset,
             errorNs,
             followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
-            Math.max(0, (followsRecords ? lookedNs : progress.writableNs(next.offset)) - log.delayNs()),
+            Math.max(
+                0, (followsRecords ? lookedNs : progress.writableNs(next.offset)) - log.delayNs()),
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack());

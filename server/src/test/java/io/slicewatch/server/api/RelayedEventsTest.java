@@ -134,12 +134,16 @@ class RelayedEventsTest {
 
   private static Post read(
       List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records, long errorNs, long skewNs) {
-    RelayedLog  log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
+    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
     return read(log, losses, records, errorNs, skewNs);
   }
 
   private static Post read(
-      RelayedLog log, List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records, long errorNs, long skewNs) {
+      RelayedLog log,
+      List<RelayBatch.Loss> losses,
+      List<RelayBatch.Entry> records,
+      long errorNs,
+      long skewNs) {
     Program program =
         Program.of(
             List.of(
