@@ -138,14 +138,20 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--source-column",
       paramLabel = "NAME",
-      description = "The member with the source. Default: source.")
+      description = "The member with the source, or none. Default: source, in Slicewatch's own JSON.")
   @Nullable String sourceColumn;
 
   @Option(
       names = "--after-column",
       paramLabel = "NAME",
-      description = "The member with the causal tag. Default: after.")
+      description = "The same for the causal tag, whose default is after.")
   @Nullable String afterColumn;
+
+  @Option(
+      names = "--lost-column",
+      paramLabel = "NAME",
+      description = "The same for the mark of a drop, whose default is lost.")
+  @Nullable String lostColumn;
 
   @Option(
       names = "--time-unit",
@@ -163,7 +169,7 @@ final class KafkaCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     TraceOptions layout =
         new TraceOptions(
-            eventColumn, timeColumn, sourceColumn, afterColumn, null, timeUnit, zone, false);
+            eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, false);
     KafkaSettings settings =
         new KafkaSettings(
             topics,

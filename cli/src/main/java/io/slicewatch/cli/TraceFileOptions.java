@@ -35,7 +35,7 @@ final class TraceFileOptions {
       names = "--source-column",
       paramLabel = "NAME",
       description =
-          "The column or member with the source. Default: source in JSON, and none in a table.")
+          "The column or member with the source, or none. Default: source, in Slicewatch's own JSON.")
   @Nullable String sourceColumn;
 
   // Orders each row after its cause. It is off for tables because exports have ordinary columns of
@@ -43,7 +43,7 @@ final class TraceFileOptions {
   @Option(
       names = {"--after-column", "--tag-column"},
       paramLabel = "NAME",
-      description = "The same for the causal tag. Default: after in JSON, and none in a table.")
+      description = "The same for the causal tag, whose default is after.")
   @Nullable String afterColumn;
 
   // Rehearses the marked rows as drops. It is off for tables because exports have ordinary columns
@@ -51,7 +51,7 @@ final class TraceFileOptions {
   @Option(
       names = "--lost-column",
       paramLabel = "NAME",
-      description = "The same for the mark of a drop. Default: lost in JSON, and none in a table.")
+      description = "The same for the mark of a drop, whose default is lost.")
   @Nullable String lostColumn;
 
   // Takes keys that look mangled by a spreadsheet. It is off because such keys usually are, and
@@ -61,6 +61,13 @@ final class TraceFileOptions {
       names = "--exact-keys",
       description = "Take a table's keys as they are, even NULL, 1E+11, or both 17 and 17.0.")
   boolean exactKeys;
+
+  // Keeps the lines of one instant in the file's order. It is off because a list that is newest
+  // first has those backwards too. Use it if yours has not. See journal/bugs/W18-misread-feeds.md.
+  @Option(
+      names = "--keep-order",
+      description = "Read a file first line first, even if it has no sources and is newest first.")
+  boolean keepOrder;
 
   @Option(
       names = "--time-unit",
@@ -84,7 +91,7 @@ final class TraceFileOptions {
 
   TraceOptions options() {
     return new TraceOptions(
-        eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys);
+        eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys, keepOrder);
   }
 
   Resources resources() {

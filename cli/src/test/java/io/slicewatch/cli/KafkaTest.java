@@ -54,6 +54,9 @@ class KafkaTest {
 
       event order(order: key) event ship(order: key)
       rule shipped per order { expect order followed by ship within 1s }
+
+      event sign_in(user: key) event buy(user: key)
+      rule signed_in per user { expect buy only after sign_in within 1m }
       """;
   private static final int COUNTERS = 3;
 
@@ -73,7 +76,7 @@ class KafkaTest {
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
       Map<String, Integer> partitions =
-          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1);
+          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1, "visits", 1);
       List<NewTopic> topics = new ArrayList<>();
       partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
       admin.createTopics(topics).all().get();
@@ -268,6 +271,28 @@ class KafkaTest {
       assertThat(brief(verdicts)).containsExactly("violation forgotten");
     }
     Children.kill(relay);
+  }
+
+  @Test
+  void aSourceThatMayBeDataStopsTheCommandAndLosesNothing() throws IOException {
+    ProcessBuilder command =
+        commandWith("visits", "sign_in,buy", "--max-delay=4s", "--event-column=type");
+    Process first = ready(command);
+    try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+      String record = "{'type':'%s','source':'web','time':'%s','user':'%s'}";
+      Instant now = Instant.now();
+      send(producer, "visits", 0, record.formatted("buy", now.plusMillis(500), "overtaken"));
+      send(producer, "visits", 0, record.formatted("sign_in", now, "overtaken"));
+      send(producer, "visits", 0, record.formatted("buy", now.plusMillis(900), "stranger"));
+    }
+    assertThat(first.onExit().join().exitValue()).isEqualTo(2);
+    assertThat(children.outputOf(first)).contains("visits-0: field 'source'", "--source-column none");
+
+    command.command().add("--source-column=none");
+    Process second = ready(command);
+    assertThat(brief(eventually(() -> verdictsOf("signed_in"), all -> !all.isEmpty())))
+        .containsExactly("violation stranger");
+    Children.kill(second);
   }
 
   @Test

@@ -9,15 +9,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The event types that a trace is read against, as tables. Threads may share one. */
 public final class Declarations {
   /** The number of no name, which no line has a member for. */
   static final int NONE = -1;
-
-  /** The members that JSON reserves, and that a table has only where an option names them. */
-  record Optionals(int source, int after, int lost) {}
 
   /** The event types, as traces spell them. */
   final NameTable events = new NameTable();
@@ -31,12 +27,19 @@ public final class Declarations {
   final int event;
   final int time;
   final int trace;
-  final Optionals inJson;
-  final Optionals inTables;
+
+  /** The member that every CloudEvent has. */
+  final int specVersion;
+
+  /** Whether types are in the member {@code event}, as in JSON that was written for Slicewatch. */
+  final boolean isOwnLayout;
+
   final int reservedCount;
   final int[][] membersByType;
   final FieldType[][] fieldTypesByType;
 
+  private final boolean[] decided = new boolean[Meaning.values().length];
+  private final int[] memberByMeaning = new int[Meaning.values().length];
   private final BitSet fields = new BitSet();
   private final BitSet keys = new BitSet();
   private final List<TypeReading> readings;
@@ -71,17 +74,17 @@ public final class Declarations {
     this.event = members.add(options.eventColumn());
     this.time = members.add(options.timeColumn());
     this.trace = members.add("trace");
-    this.inTables =
-        new Optionals(
-            named(options.sourceColumn()),
-            named(options.afterColumn()),
-            named(options.lostColumn()));
-    this.inJson =
-        new Optionals(
-            orElse(inTables.source(), "source"),
-            orElse(inTables.after(), "after"),
-            orElse(inTables.lost(), "lost"));
+    for (Meaning meaning : Meaning.values()) {
+      String given = options.columnFor(meaning);
+      decided[meaning.ordinal()] = given != null;
+      memberByMeaning[meaning.ordinal()] =
+          TraceOptions.NO_COLUMN.equals(given)
+              ? NONE
+              : members.add(given != null ? given : meaning.usualName);
+    }
+    this.isOwnLayout = options.eventColumn().equals(TraceOptions.DEFAULT.eventColumn());
     this.reservedCount = members.size();
+    this.specVersion = members.add("specversion");
     this.membersByType = new int[types.size()][];
     this.fieldTypesByType = new FieldType[types.size()][];
     this.firstBySpelling = new int[types.size()];
@@ -173,11 +176,13 @@ public final class Declarations {
     return isField(id) && (!keys.get(id) || options.exactKeys());
   }
 
-  private int named(@Nullable String column) {
-    return column == null ? NONE : members.add(column);
+  /** Whether an option says which member has a meaning, or that none has. */
+  boolean isDecided(Meaning meaning) {
+    return decided[meaning.ordinal()];
   }
 
-  private int orElse(int id, String name) {
-    return id != NONE ? id : members.add(name);
+  /** The name that an option gives, or {@link #NONE} if it declines, or else the usual one. */
+  int memberFor(Meaning meaning) {
+    return memberByMeaning[meaning.ordinal()];
   }
 }

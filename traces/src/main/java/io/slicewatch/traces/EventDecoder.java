@@ -57,19 +57,21 @@ final class EventDecoder {
     int offset = events.reserve();
     int event = events.size;
     int name = required(declared.event, "--event-column");
+    int source = memberThatMeans(Meaning.SOURCE);
+    int after = memberThatMeans(Meaning.AFTER);
+    int lost = memberThatMeans(Meaning.LOST);
     if (line.kind(name) != Kind.STRING && line.kind(name) != Kind.CELL) {
       throw line.wrong(name, "but an event's type is a string");
     }
     int time = needsTime ? required(declared.time, "--time-column") : line.find(declared.time);
-    int lost = line.find(line.optionals.lost());
     events.lines[event] = lineOffset;
     events.timesNs[event] = timeNs(time);
     readAtNs = events.timesNs[event] == Events.ABSENT ? untimedNs : events.timesNs[event];
     int type = declared.typeOf(line, name, readAtNs);
     events.types[event] = type;
-    events.tagsNs[event] = tagNs(line.find(line.optionals.after()));
+    events.tagsNs[event] = tagNs(after);
     events.sourceless[event] = false;
-    events.sources[event] = source();
+    events.sources[event] = source(source);
     events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
     events.traceOffsets[event] = -1;
     if (type == Events.UNDECLARED) {
@@ -87,6 +89,27 @@ final class EventDecoder {
       checkKeys(events.types[event], lineOffset);
     }
     events.size++;
+  }
+
+  /**
+   * The line's member that has a meaning, or {@link Members#ABSENT}. Other formats use the same
+   * names for other things: a CloudEvent's source is a whole service, and a changed row is "after".
+   */
+  private int memberThatMeans(Meaning meaning) {
+    int id = declared.memberFor(meaning);
+    if (declared.isDecided(meaning)) {
+      return line.find(id);
+    }
+    int member = line.kind(0) == Kind.CELL ? Members.ABSENT : line.find(id);
+    if (!line.hasValue(member) || (line.kind(member) == Kind.OBJECT && meaning != Meaning.LOST)) {
+      return Members.ABSENT;
+    } else if (line.find(declared.specVersion) != Members.ABSENT) {
+      ignored.inCloudEvents.add(meaning);
+      return Members.ABSENT;
+    } else if (!declared.isOwnLayout) {
+      throw TraceException.undecided(meaning);
+    }
+    return member;
   }
 
   /**
@@ -171,8 +194,7 @@ final class EventDecoder {
     }
   }
 
-  private int source() {
-    int member = line.find(line.optionals.source());
+  private int source(int member) {
     if (!line.hasValue(member) || line.starts[member] == line.ends[member]) {
       events.sourceless[events.size] = true;
       return sources.intern(line.bytes, 0, 0, 0);

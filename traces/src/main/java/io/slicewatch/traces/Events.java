@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -14,6 +15,8 @@ public final class Events {
   public static final int UNDECLARED = -1;
 
   private static final int FIRST_CAPACITY = 64;
+  private static final int PACKED_HEAD_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int PACKED_LINE_BYTES = 2 * Long.BYTES + 6 * Integer.BYTES + 1;
 
   int size;
   long firstLine = 1;
@@ -58,6 +61,44 @@ public final class Events {
       bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
     }
     return bytes;
+  }
+
+  /** Lines that have no source and no sequence numbers yet, in a form for {@link #unpack}. */
+  byte[] pack() {
+    int valueBytes = size == 0 ? 0 : ends[size - 1];
+    ByteBuffer packed = ByteBuffer.allocate(PACKED_HEAD_BYTES + size * PACKED_LINE_BYTES + valueBytes);
+    packed.putLong(firstLine).putInt(size);
+    for (int event = 0; event < size; event++) {
+      packed.putLong(timesNs[event]).putLong(tagsNs[event]);
+      packed.putInt(lines[event]).putInt(types[event]).putInt(sources[event]);
+      packed.putInt(traceOffsets[event]).putInt(starts[event]).putInt(ends[event]);
+      packed.put((byte) (lost[event] ? 1 : 0));
+    }
+    return packed.put(bytes, 0, valueBytes).array();
+  }
+
+  /** Reads what {@link #pack} gave. No more lines can be added to the result. */
+  static Events unpack(byte[] bytes, boolean backwards) {
+    ByteBuffer packed = ByteBuffer.wrap(bytes);
+    Events events = new Events();
+    events.firstLine = packed.getLong();
+    int count = packed.getInt();
+    for (int event = 0; event < count; event++, events.size++) {
+      var _ = events.reserve();
+      packed.position(PACKED_HEAD_BYTES + (backwards ? count - 1 - event : event) * PACKED_LINE_BYTES);
+      events.timesNs[event] = packed.getLong();
+      events.tagsNs[event] = packed.getLong();
+      events.lines[event] = packed.getInt();
+      events.types[event] = packed.getInt();
+      events.sources[event] = packed.getInt();
+      events.traceOffsets[event] = packed.getInt();
+      events.starts[event] = packed.getInt();
+      events.ends[event] = packed.getInt();
+      events.lost[event] = packed.get() != 0;
+      events.sourceless[event] = true;
+    }
+    events.bytes = Arrays.copyOfRange(bytes, PACKED_HEAD_BYTES + count * PACKED_LINE_BYTES, bytes.length);
+    return events;
   }
 
   public int size() {

@@ -80,9 +80,10 @@ final class GeneralJson {
           case VALUE_TRUE -> Kind.TRUE;
           case VALUE_FALSE -> Kind.FALSE;
           case VALUE_NULL -> Kind.NULL;
-          default -> Kind.NESTED;
+          case START_OBJECT -> Kind.OBJECT;
+          default -> Kind.ARRAY;
         };
-    if (kind != Kind.NESTED && !append(json.getString())) {
+    if (token.isScalarValue() && !append(json.getString())) {
       kind = Kind.BROKEN;
     }
     if (depth == 0) {

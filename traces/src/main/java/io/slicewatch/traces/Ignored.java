@@ -3,14 +3,20 @@ package io.slicewatch.traces;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Counts what a trace holds that is not declared, and can guess the missing declarations. */
 public final class Ignored {
   long fields;
   long traceIds;
+
+  /** The meanings whose usual names CloudEvents had, which were taken as data. */
+  final Set<Meaning> inCloudEvents = EnumSet.noneOf(Meaning.class);
+
   private long events;
   private final boolean guesses;
   private final NameTable names = new NameTable();
@@ -49,6 +55,7 @@ public final class Ignored {
   void add(Ignored other) {
     fields += other.fields;
     traceIds += other.traceIds;
+    inCloudEvents.addAll(other.inCloudEvents);
     events += other.events;
     for (int theirs = 0; theirs < other.types.size(); theirs++) {
       int id = idOf(other.names.name(theirs));

@@ -115,7 +115,7 @@ final class JsonScanner extends Format.Scanner {
   private void addNestedMembers() {
     int linesSoFar = lines;
     for (int member = 0, own = line.count; member < own; member++) {
-      if (line.kind(member) == Kind.NESTED && line.isParent(line.id(member))) {
+      if (line.kind(member) == Kind.OBJECT && line.isParent(line.id(member))) {
         addMembersOf(line.id(member), line.starts[member], 1);
       }
     }
@@ -169,7 +169,10 @@ final class JsonScanner extends Format.Scanner {
   private int endOfValue(int start, int depth) {
     return switch (bytes[start]) {
       case '"' -> endOfString(start);
-      case '{', '[' -> ofKind(Kind.NESTED, depth < MAX_DEPTH ? endOfNest(start, depth) : UNUSUAL);
+      case '{', '[' ->
+          ofKind(
+              bytes[start] == '{' ? Kind.OBJECT : Kind.ARRAY,
+              depth < MAX_DEPTH ? endOfNest(start, depth) : UNUSUAL);
       case 't' -> ofKind(Kind.TRUE, JsonText.word(bytes, start, "true"));
       case 'f' -> ofKind(Kind.FALSE, JsonText.word(bytes, start, "false"));
       case 'n' -> ofKind(Kind.NULL, JsonText.word(bytes, start, "null"));

@@ -21,8 +21,8 @@ final class Members {
     TRUE,
     FALSE,
     NULL,
-    /** An object or an array. */
-    NESTED,
+    OBJECT,
+    ARRAY,
     /** A string with half of a surrogate pair. */
     BROKEN,
     /** A cell of a table, which has no type of its own. */
@@ -45,9 +45,6 @@ final class Members {
 
   /** How many members have a value, and a name that is not reserved. */
   int values;
-
-  /** Which members hold the source, the tag and the mark of a drop, in this line's format. */
-  Declarations.Optionals optionals;
 
   /** Whether any declared name has dots, so that nested objects matter. */
   final boolean hasPaths;
@@ -75,7 +72,6 @@ final class Members {
     this.parents = declared.parents;
     this.hasPaths = !parents.isEmpty();
     this.depthById = new int[names.size()];
-    this.optionals = declared.inJson;
     Arrays.fill(memberById, ABSENT);
   }
 
@@ -204,7 +200,7 @@ final class Members {
     String shown =
         switch (kind(member)) {
           case STRING, CELL -> RuleText.quote(text);
-          case NESTED -> "an object or an array";
+          case OBJECT, ARRAY -> "an object or an array";
           case BROKEN -> "a string with half of a surrogate pair";
           default -> text;
         };

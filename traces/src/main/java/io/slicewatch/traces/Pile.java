@@ -10,8 +10,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routed batches of one range, kept as they came until the trace has ended, and then handed
- * back by their earliest times. Any thread may add, and then one takes.
+ * Batches of a trace's events, such as the routed ones of one range. They are kept as they came, and then handed
+ * back by where they start. Any thread may add, and then one takes.
  */
 final class Pile {
   /** A batch in memory, or else its place on disk. */
@@ -56,7 +56,15 @@ final class Pile {
 
   /** Removes the batch that starts first. */
   byte[] take() {
-    Entry entry = earliestLast().removeLast();
+    return bytesOf(earliestLast().removeLast());
+  }
+
+  /** Removes the batch that starts last. */
+  byte[] takeLast() {
+    return bytesOf(earliestLast().removeFirst());
+  }
+
+  private byte[] bytesOf(Entry entry) {
     if (entry.bytes != null) {
       return entry.bytes;
     }

@@ -58,9 +58,9 @@ final class TableFormat implements Format {
       nameOffsets[column + 1] = joined.size();
     }
     this.names = joined.toByteArray();
-    checkOptional(header, declared.inTables.source(), "source", "the events' source");
-    checkOptional(header, declared.inTables.after(), "after", "the causal tag");
-    checkOptional(header, declared.inTables.lost(), "lost", "the mark of a rehearsed drop");
+    for (Meaning meaning : Meaning.values()) {
+      checkOptional(header, meaning);
+    }
   }
 
   /** What the header shows that its reader may not expect. */
@@ -69,23 +69,20 @@ final class TableFormat implements Format {
   }
 
   /** An option must name a column that exists, and a column that has none is only data. */
-  private void checkOptional(List<String> header, int id, String word, String meaning) {
-    if (id != Declarations.NONE && Arrays.stream(ids).noneMatch(column -> column == id)) {
-      throw new TraceException(
-          "the header has no column '%s', which --%s-column names"
-              .formatted(declared.members.name(id), word));
+  private void checkOptional(List<String> header, Meaning meaning) {
+    int id = declared.memberFor(meaning);
+    if (declared.isDecided(meaning)) {
+      if (id != Declarations.NONE && Arrays.stream(ids).noneMatch(column -> column == id)) {
+        throw new TraceException(
+            "the header has no column '%s', which %s names"
+                .formatted(declared.members.name(id), meaning.option()));
+      }
+      return;
     }
-    for (int column = 0; id == Declarations.NONE && column < ids.length; column++) {
-      if (header.get(column).equalsIgnoreCase(word) && !declared.isField(ids[column])) {
-        notes.add(
-            "ignored the column '"
-                + header.get(column)
-                + "'. If it is "
-                + meaning
-                + ", pass --"
-                + word
-                + "-column "
-                + header.get(column));
+    for (int column = 0; column < ids.length; column++) {
+      String name = header.get(column);
+      if (name.equalsIgnoreCase(meaning.usualName) && !declared.isField(ids[column])) {
+        notes.add("ignored the column '" + name + "'. " + meaning.advice(name));
       }
     }
   }
@@ -194,7 +191,6 @@ final class TableFormat implements Format {
 
   @Override
   public Scanner scanner(Members line) {
-    line.optionals = declared.inTables;
     return new Rows(line);
   }
 

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * How to read a trace that does not follow the usual layout.
  *
  * @param eventColumn the member or column that holds the event's type
- * @param sourceColumn null for the member {@code source} in JSON, and for none in a table
+ * @param sourceColumn may be {@link #NO_COLUMN}. Null stands for the member {@code source} in
+ *     Slicewatch's own JSON, and for none in a table or a CloudEvent
  * @param afterColumn the same for the causal tag
  * @param lostColumn the same for the mark of a rehearsed drop
  * @param timeUnit the unit of every time that is a number, or null to work it out for each
  * @param zone the zone of times that give none, or null to refuse them
  * @param exactKeys whether a table's keys are taken as they are, even where they look damaged
+ * @param keepsOrder true if even a file that is newest first is read first line first
  */
 public record TraceOptions(
     String eventColumn,
@@ -22,7 +24,11 @@ public record TraceOptions(
     @Nullable String lostColumn,
     Times.@Nullable Unit timeUnit,
     @Nullable ZoneId zone,
-    boolean exactKeys) {
+    boolean exactKeys,
+    @Nullable Boolean keepsOrder) {
+  /** In place of a name, says that no member or column is the source, the tag or the mark. */
+  public static final String NO_COLUMN = "none";
+
   /** The usual layout. */
   public static final TraceOptions DEFAULT = new TraceOptions("event", "time", null, null, null);
 
@@ -34,5 +40,26 @@ public record TraceOptions(
       Times.@Nullable Unit timeUnit,
       @Nullable ZoneId zone) {
     this(eventColumn, timeColumn, sourceColumn, null, null, timeUnit, zone, false);
+  }
+
+  /** Options that say nothing of a file's order. */
+  public TraceOptions(
+      String eventColumn,
+      String timeColumn,
+      @Nullable String sourceColumn,
+      @Nullable String afterColumn,
+      @Nullable String lostColumn,
+      Times.@Nullable Unit timeUnit,
+      @Nullable ZoneId zone,
+      boolean exactKeys) {
+    this(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys, null);
+  }
+
+  @Nullable String columnFor(Meaning meaning) {
+    return switch (meaning) {
+      case SOURCE -> sourceColumn;
+      case AFTER -> afterColumn;
+      case LOST -> lostColumn;
+    };
   }
 }

@@ -1,11 +1,14 @@
 package io.slicewatch.traces;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.engine.Sources;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * its events are handed on. Only the {@link Turns turn} is in file order. It is where a line gets
  * its effective time, which depends on its source's line before, and it costs a few nanoseconds a
  * line. Errors wait for their turn too, so the one that is reported is always the first in the
- * file.
+ * file. A file that is {@linkplain FallingLines newest first} is handed on as if it were reversed.
  */
 public final class TraceReader {
   /** Small enough for a piece and what is made from it to stay in a core's own cache. */
@@ -98,17 +101,35 @@ public final class TraceReader {
   }
 
   /**
-   * Reads the whole trace, with the calling thread as one of up to {@code threads}.
+   * Reads the whole trace, with the calling thread as one of those that it may use.
    *
    * @throws TraceException at the first line that is wrong
    */
-  public TraceSummary read(int threads, Sink sink) {
-    Turns<Job> turns =
-        new Turns<>(PIECES_FOR_A_THREAD * threads, Job::new, job -> stamp(job, sink));
+  public TraceSummary read(Resources resources, Sink sink) {
+    try (FallingLines falling = new FallingLines(declared.options(), resources)) {
+      readAll(resources.threads(), new InOrder(sink, falling));
+      tableKeys.checkAllSeen();
+      return new TraceSummary(
+          clocks.lines,
+          clocks.lost,
+          clocks.backwards,
+          clocks.firstBackwardsLine,
+          clocks.sources,
+          clocks.firstNs,
+          clocks.lastNs,
+          ignored,
+          notes(falling.areNewestFirst()));
+    }
+  }
+
+  private void readAll(int threads, InOrder inOrder) {
+    Sink sink = inOrder.sink;
+    Turns<Job> turns = new Turns<>(PIECES_FOR_A_THREAD * threads, Job::new, inOrder::take);
     Worker own = new Worker(turns);
     Job first = own.decodeNext();
     boolean isLarge = pieces.hasMore() && !unreadable;
     sink.start(first == null ? new Events() : first.events, isLarge);
+    inOrder.ofHeldLines = sink.newConsumer();
     Workers others = new Workers();
     for (int i = 1; isLarge && i < threads; i++) {
       Consumer<Events> consumer = sink.newConsumer();
@@ -119,17 +140,24 @@ public final class TraceReader {
     } finally {
       others.join();
     }
-    tableKeys.checkAllSeen();
-    return new TraceSummary(
-        clocks.lines,
-        clocks.lost,
-        clocks.backwards,
-        clocks.firstBackwardsLine,
-        clocks.sources,
-        clocks.firstNs,
-        clocks.lastNs,
-        ignored,
-        pieces.format() instanceof TableFormat table ? table.notes() : List.of());
+    inOrder.falling.release(inOrder::handOn);
+  }
+
+  private List<String> notes(boolean wasReversed) {
+    List<String> notes = new ArrayList<>();
+    if (pieces.format() instanceof TableFormat table) {
+      notes.addAll(table.notes());
+    }
+    for (Meaning meaning : ignored.inCloudEvents) {
+      String name = meaning.usualName;
+      notes.add("took the CloudEvents' '" + name + "' as data. " + meaning.advice(name));
+    }
+    if (wasReversed) {
+      notes.add(
+          "the times only fall, so the last line was read first. If the lines of one instant are"
+              + " oldest first, pass --keep-order");
+    }
+    return notes;
   }
 
   /** Decodes a piece onto the end of the decoder's events, and returns its line breaks. */
@@ -161,15 +189,39 @@ public final class TraceReader {
   }
 
   /** The step that is in file order. */
-  private void stamp(Job job, Sink sink) {
-    if (job.error != null) {
-      throw job.error instanceof TraceException wrong ? wrong.movedBy(linesDone) : job.error;
+  private final class InOrder {
+    final Sink sink;
+    final FallingLines falling;
+    @Nullable Consumer<Events> ofHeldLines;
+
+    InOrder(Sink sink, FallingLines falling) {
+      this.sink = sink;
+      this.falling = falling;
     }
-    job.events.firstLine = linesDone + 1;
-    clocks.stamp(job.events);
-    tableKeys.takeFrom(job.events.tableKeys, linesDone);
-    sink.preview(job.events);
-    linesDone += job.lines;
+
+    void take(Job job) {
+      if (job.error != null) {
+        throw job.error instanceof TraceException wrong ? wrong.movedBy(linesDone) : job.error;
+      }
+      job.events.firstLine = linesDone + 1;
+      tableKeys.takeFrom(job.events.tableKeys, linesDone);
+      linesDone += job.lines;
+      if (falling.holds(job.events, this::handOn)) {
+        job.events.size = 0;
+      } else {
+        stamp(job.events);
+      }
+    }
+
+    void handOn(Events held) {
+      stamp(held);
+      requireNonNull(ofHeldLines).accept(held);
+    }
+
+    private void stamp(Events events) {
+      clocks.stamp(events);
+      sink.preview(events);
+    }
   }
 
   /** What has been made of one piece. */

@@ -11,6 +11,7 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ record Reading(List<String> events, TraceSummary summary) {
     TraceSummary summary =
         new TraceReader(input, declared, sources, true, pieceBytes)
             .read(
-                threads,
+                new Resources(threads, 4096, Path.of(System.getProperty("java.io.tmpdir"))),
                 () ->
                     events -> {
                       for (int i = 0; i < events.size(); i++) {

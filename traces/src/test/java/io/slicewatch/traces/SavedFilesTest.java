@@ -21,7 +21,7 @@ class SavedFilesTest {
   void rowsWithNoSourceKeepTheirTimes() {
     Reading reading = read(HEADER + "ping,2027-01-04T10:20:00Z,new\n" + ROW + "old");
 
-    assertThat(reading.events()).containsExactly(" 2027-01-04T10:20:00Z ping(new)", EVENT + "old)");
+    assertThat(reading.events()).containsExactly(EVENT + "old)", " 2027-01-04T10:20:00Z ping(new)");
     assertThat(reading.summary().backwards()).isZero();
   }
 

@@ -3,6 +3,7 @@ package io.slicewatch.server.api;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.RecordDecoder;
@@ -127,11 +128,15 @@ final class RelayedEvents {
     try {
       decoder.decode(entry.value(), entry.timeNs());
     } catch (TraceException wrong) {
-      if (decoder.lastType() == Events.UNDECLARED) {
+      String why = String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
+      if (wrong.needsOption()) {
+        // The log keeps its position, so a command that is given the option loses nothing.
+        throw HttpFailure.badRequest(log.name() + ": " + why);
+      } else if (decoder.lastType() == Events.UNDECLARED) {
         ignore();
         return entry.timeNs();
       }
-      complain(number, String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", ""));
+      complain(number, why);
       if (!decoder.salvageKeys()) {
         return unread(decoder, declared, entry);
       }

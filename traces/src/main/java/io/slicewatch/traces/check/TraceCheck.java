@@ -106,7 +106,7 @@ public final class TraceCheck {
     try {
       TraceSummary trace =
           new TraceReader(input, declared, sources, false)
-              .read(resources.threads(), new Sorting(input));
+              .read(resources, new Sorting(input));
       if (trace.events() > 0) {
         runEngines(requireNonNull(sorter), trace, sink);
       }

@@ -78,7 +78,7 @@ public final class Recording implements AutoCloseable {
       this.summary =
           new TraceReader(new TraceInput(input), declared, sources, guesses)
               .read(
-                  resources.threads(),
+                  resources,
                   () -> {
                     loaders.add(new Loader());
                     return loaders.getLast();
