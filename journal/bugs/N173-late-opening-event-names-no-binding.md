@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The binding is also reported if the event may have set a variable or taken an arrow to a state then.
 
-**Test.** `LateFailuresTest.anEventThatWouldHaveBegunAnEarlierInstanceNamesItsBinding`, which fails without the fix.
+**Test.** `LateFailuresTest.anEventThatWouldHaveBegunAnEarlierInstanceIsASuspect`, which fails without the fix.
 
 **Cost.** More late events name their binding.

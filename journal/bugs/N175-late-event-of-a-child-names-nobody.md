@@ -11,4 +11,4 @@ State: fixed
 
 **Tests.** `LateFailuresTest.aChildThatHasEndedIsNotTakenForACopyOfItsParent` and `anEventThatLacksAKeyIsReportedUnderThoseThatItHas`, which fail without the fix.
 
-**Cost.** Such a late event has one more verdict, also where a live instance is named. That the second kind is no suspect is what V18 has left.
+**Cost.** Such a late event has one more verdict, also where a live instance is named. Since [W22](W22-late-failures-reach-nobody.md) the second kind is a suspect too.

@@ -1,6 +1,6 @@
 # N250: a newcomer's events are refused as late after a guess of the time
 
-State: partly fixed
+State: fixed
 
 **Found by** the simulator, in one of about 3,200 new seeds. It has not been tried on real processes.
 
@@ -13,6 +13,7 @@ The first guess at why nobody testified was that the emitters' queries hung. Tha
 So neither more queries nor a longer wait would help, and neither was built.
 
 **Fix.** The wrong date could also make a false violation, which is fixed: [N370](N370-newcomer-dated-before-an-outage.md).
+No failure is lost any more: since [W22](W22-late-failures-reach-nobody.md) a late event that may have broken a rule is a suspect.
 
 **Left.** The refusal, which no design can avoid. In one history the source starts in the outage, and the wall clocks are set back by 5 s. In another it starts 5 s sooner and is cut off, the outage is 5 s shorter, and the wall clocks are right.
 Every node reads the same clocks and gets the same messages in both. In the second, its events are late. Accepting them at a later time would judge them in an order that they did not have.

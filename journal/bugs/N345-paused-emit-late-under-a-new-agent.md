@@ -1,6 +1,6 @@
 # N345: an event whose `emit` was paused is late if the agent restarts before it is sent
 
-State: open
+State: partly fixed
 
 **Found by** a model, on real processes.
 
@@ -10,4 +10,4 @@ State: open
 
 **Test.** `ClientRelayTest.theNextAgentKeepsThePromiseOfTheLast` is the known bug.
 
-**Left.** No fix was tried. A receipt could give the lane's promise back, which changes the protocol. It must be the lane's and not a copy on the agent's disk, which would bring back [N355](N355-agent-sends-judged-events-again.md).
+**Left.** No failure is lost any more: since [W22](W22-late-failures-reach-nobody.md) a late event that may have broken a rule is a suspect. No fix of the refusal was tried. A receipt could give the lane's promise back, which changes the protocol. It must be the lane's and not a copy on the agent's disk, which would bring back [N355](N355-agent-sends-judged-events-again.md).

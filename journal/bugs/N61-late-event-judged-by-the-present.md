@@ -10,5 +10,6 @@ State: fixed
 
 **Fix.** It meets the present state only if the row has not moved since the event's time, and the rule reads no time. So the innocent door gets the plain notice again.
 The guilty door is a suspect, since instances that end during a silence are noted. [V18](V18-a-dropped-event-that-fails.md) has how, and where that stops.
+Since [W22](W22-late-failures-reach-nobody.md) both doors are suspects, on purpose: the innocent one may have been locked once before.
 
-**Tests.** `GapsInRacesTest.aLateEventIsNoSuspectForAStateThatBeganAfterIt`, `LateFailuresTest.aSilentSourcesEventIsASuspectIfItsInstanceHasEndedSince`.
+**Tests.** `GapsInRacesTest.aLateEventIsNoViolationForAStateThatBeganAfterIt`, `LateFailuresTest.aSilentSourcesEventIsASuspectIfItsInstanceHasEndedSince`.

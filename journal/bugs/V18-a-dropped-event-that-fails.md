@@ -1,6 +1,6 @@
 # V18: a failing event that was itself dropped or late was not even a suspect
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tried the documented limits.
 
@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** `Judge` reported every drop in one way, without asking whether the dropped event's own step fails.
 
-**Fix.** If that step fails, the verdict is a suspect with the `fail` message. A late event is tried in the state that it met at its own time (N61), which `Hindsight` finds:
+**First fix.** If that step fails, the verdict is a suspect with the `fail` message. A late event is tried in the state that it met at its own time (N61), which `Hindsight` finds:
 
 - A row that has moved on tells of the state in which it opened.
 - A source's late events usually follow its silence, and that gap is known from its start. So for 5 minutes the rule notes each instance that an event ends, in a state where a silent type fails.
@@ -18,7 +18,7 @@ State: partly fixed
 
 **Cost.** Destinations that take suspects get these too. A noted end takes about 130 bytes, and checkpoints have one more map. More late events name their binding.
 
-**Left.** The guilty binding is named, but is no suspect, if its instance timed out, or if the source was a newcomer or stayed silent for over 5 minutes. `GapsInRacesTest.alsoIfNobodyKnewThatItsSourceWasSilent` is the known bug.
+**What that left.** The guilty binding is named, but is no suspect, if its instance timed out, or if the source was a newcomer or stayed silent for over 5 minutes.
 
 Take one door that was locked and unlocked, and one that never was. Neither has a row, so only a record of ended instances tells them apart. A late event may be of any age and any key, so that record needs a bit or more
 for every instance that there ever was, and no bounded memory holds it. For recent ends a record is possible, at a price:
@@ -31,4 +31,6 @@ for every instance that there ever was, and no bounded memory holds it. For rece
 
 No answer is false: both doors are `inconclusive`. For recent ends this is a choice of costs, and not a proof that no fix exists.
 
-A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.
+A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried.
+
+**Fix.** The third course: [W22](W22-late-failures-reach-nobody.md) calls both doors suspects, and deletes `Hindsight`.

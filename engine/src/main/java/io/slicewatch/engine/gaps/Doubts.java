@@ -146,7 +146,7 @@ public final class Doubts implements GapHooks {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
     if (dropped.timeNs() >= rule.untilNs()) {
-      herald.tellStopped(dropped);
+      herald.tellStopped(dropped, sink);
       return;
     }
     reach(rule, dropped.timeNs());
@@ -218,16 +218,6 @@ public final class Doubts implements GapHooks {
           tracker.narrow(keys);
       case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
     }
-    if (notice instanceof Opened || notice instanceof Ended || notice instanceof Dismissed) {
-      watchOpenGaps(rule, notice.atNs());
-    }
-  }
-
-  private void watchOpenGaps(RuleVersion rule, long timeNs) {
-    Tracker tracker = find(rule.index());
-    if (tracker != null) {
-      tracker.watch(ledger.reaching(Value.later(timeNs, 1)), timeNs);
-    }
   }
 
   /** A replaced text may read as a key what later declarations have as something else. */
@@ -293,7 +283,6 @@ public final class Doubts implements GapHooks {
       open(rule, new Stretch(fromNs, past, fromNs - 1));
     }
     ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
-    watchOpenGaps(rule, fromNs);
   }
 
   @Override
@@ -459,10 +448,7 @@ public final class Doubts implements GapHooks {
     for (Tracker tracker : trackers()) {
       int rule = tracker.cases.shape().version.index();
       tracker.cases.marker.catchUp();
-      List<BindingMap> maps = tracker.maps();
-      for (int index = 0; index < maps.size(); index++) {
-        saved.add(rule, index, maps.get(index), isIn(part, rule));
-      }
+      tracker.maps().forEach((number, map) -> saved.add(rule, number, map, isIn(part, rule)));
     }
     return saved;
   }
@@ -471,8 +457,10 @@ public final class Doubts implements GapHooks {
   public void restoreEntries(byte[] piece) {
     ByteReader in = new ByteReader(piece, 0, piece.length);
     int rule = in.readCount();
-    SavedEntries.read(
-        in, savedTracker(rule).maps().get(in.readCount()), isIn(engine.range(), rule));
+    BindingMap map = savedTracker(rule).maps().get(in.readCount());
+    if (map != null) {
+      SavedEntries.read(in, map, isIn(engine.range(), rule));
+    }
   }
 
   @Override
@@ -489,7 +477,6 @@ public final class Doubts implements GapHooks {
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
-      watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
       if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));

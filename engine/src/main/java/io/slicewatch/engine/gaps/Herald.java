@@ -6,6 +6,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
@@ -59,12 +60,23 @@ final class Herald {
             gap -> sidetracks(rule).anyKey(gap.fromNs(), Math.min(gap.untilNs(), rule.untilNs())));
   }
 
-  /** Takes a late event for a version that has stopped. */
-  void tellStopped(Occasion.Event event) {
+  /** Takes a late event for a version that has stopped. A removed rule suspects nothing. */
+  void tellStopped(Occasion.Event event, VerdictSink suspects) {
+    RuleVersion rule = event.route().rule();
     Stretch late = Drops.of(event);
-    if (isNewsToStopped(event.route().rule(), Drops.span(event, late))) {
+    if (!isNewsToStopped(rule, Drops.span(event, late))) {
+      return;
+    } else if (!event.route().isReader()) {
       tell(event, late, null);
       dropped(event, late);
+    }
+    String failure = LateSuspects.failure(event.route(), late.gap().fromNs());
+    long position = event.binding().range(engine.program(), rule).first();
+    if (failure != null
+        && (event.route().isReader() || engine.range().contains(position))
+        && engine.program().rulesNamed(rule.name()).stream()
+            .anyMatch(heir -> heir.fromNs() <= late.atNs() && late.atNs() < heir.untilNs())) {
+      suspects.accept(LateSuspects.suspect(engine.program(), event, late, failure));
     }
   }
 

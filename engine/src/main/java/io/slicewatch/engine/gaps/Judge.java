@@ -172,12 +172,11 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state, or would have created it, and
-   * tells whether it was.
+   * Reports a binding if a dropped event was named by its state, or would have created it.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
-  boolean dropped(
+  void dropped(
       Case doubt,
       @Nullable Instance row,
       Outcome outcome,
@@ -190,11 +189,9 @@ final class Judge implements Case.TimerListener {
       shown = shown == null && move.to().isPlain() && matters(move, trigger) ? move : shown;
     }
     shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
-    if (shown == null && !cases.abandoned.has(doubt.binding)) {
-      return false;
+    if (shown != null || cases.abandoned.has(doubt.binding)) {
+      concerns(doubt, row, shown, failure, event, drop);
     }
-    concerns(doubt, row, shown, failure, event, drop);
-    return true;
   }
 
   /** Reports a binding for a dropped event, whose move may not be known. */

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,11 @@ final class Losses {
   private final Cases cases;
   private final Judge judge;
   private final Edges edges;
-  private final Hindsight hindsight;
 
-  Losses(Cases cases, Judge judge, Edges edges, Hindsight hindsight) {
+  Losses(Cases cases, Judge judge, Edges edges) {
     this.edges = edges;
     this.cases = cases;
     this.judge = judge;
-    this.hindsight = hindsight;
   }
 
   /** Takes an event that was dropped at its place in time. */
@@ -127,13 +126,13 @@ final class Losses {
       judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
     }
     boolean pins = shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger));
+    String possible = LateSuspects.failure(event.route(), eventNs);
     forEachTouched(
         event,
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          boolean hasStood = hindsight.hasStoodSince(doubt.binding, eventNs, event.timeNs());
-          String failure = hasStood ? failure(doubt.attempt(event.step(shape))) : null;
+          Outcome atPresent = doubt.attempt(event.step(shape));
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
@@ -143,22 +142,18 @@ final class Losses {
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);
-          Outcome past = hasStood ? null : hindsight.failedStep(doubt.binding, event, eventNs);
-          if (past != null) {
-            judge.dropped(doubt, null, past, failure(past), event, drop);
-          } else if (!judge.dropped(
-                  doubt, row, doubt.attempt(event.step(shape)), failure, event, drop)
-              && (!hasStood || row == null)
-              && hindsight.mayHaveMattered(doubt.binding, event, eventNs)) {
-            judge.concerns(doubt, row, null, null, event, drop);
+          if (possible == null) {
+            judge.dropped(doubt, row, doubt.attempt(event.step(shape)), null, event, drop);
+          } else {
+            String failure = Objects.requireNonNullElse(failure(atPresent), possible);
+            Move shown = atPresent.inRow().from() < 0 ? null : atPresent.inRow();
+            judge.concerns(doubt, row, shown, failure, event, drop);
           }
           keep(doubt, event);
         });
-    if (!pins
-        && !shape.isScope(shape.mask(trigger))
-        && hindsight.mayHaveMattered(event.binding(), event, eventNs)) {
+    if (possible != null && !pins && !shape.isScope(shape.mask(trigger))) {
       judge.concerns(
-          cases.fromRows(event.binding(), null, event.timeNs()), null, null, null, event, drop);
+          cases.fromRows(event.binding(), null, event.timeNs()), null, null, possible, event, drop);
     }
   }
 

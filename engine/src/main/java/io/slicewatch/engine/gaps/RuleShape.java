@@ -459,7 +459,7 @@ final class RuleShape {
                 .anyMatch(state -> Arrays.stream(lines(trigger, state)).anyMatch(test)));
   }
 
-  private static boolean writes(Line line) {
+  static boolean writes(Line line) {
     Expr guard = line.source().guard();
     return line.target() != Line.STAY
         || line.sets()

@@ -14,7 +14,10 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,6 @@ final class Tracker {
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
-  private final Hindsight hindsight;
   private final Sidetracks sidetracks;
 
   /** The keys of {@link #sidetracks}, which bear on withdrawals alone, and so not on the digest. */
@@ -64,8 +66,7 @@ final class Tracker {
     this.cases = new Cases(new RuleShape(rule), engine, room);
     this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
-    this.hindsight = new Hindsight(cases, new BindingMap(room, engine.program(), new int[0]));
-    this.losses = new Losses(cases, judge, edges, hindsight);
+    this.losses = new Losses(cases, judge, edges);
     this.dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
     sidetracks.keepKeysIn(dropKeys);
     this.timeline = cases.timeline;
@@ -120,11 +121,6 @@ final class Tracker {
         untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet);
       }
     }
-    for (int trigger : shape.writers) {
-      for (int state = 0; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] |= hindsight.watches(state) && shape.mayEnd(trigger, state);
-      }
-    }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
       timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
@@ -151,16 +147,6 @@ final class Tracker {
     cases.lull.pass(timeNs);
     sidetracks.tidy(timeNs);
     judge.heldBack.tidy(timeNs);
-    if (hindsight.pass(timeNs)) {
-      Arrays.fill(interests, null);
-    }
-  }
-
-  /** Takes all of the rule's gaps that are going on at a time. */
-  void watch(List<Stretch> gaps, long timeNs) {
-    if (hindsight.watch(gaps, timeNs)) {
-      Arrays.fill(interests, null);
-    }
   }
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
@@ -251,8 +237,6 @@ final class Tracker {
       reach(event.timeNs());
       if (state != World.ABSENT && !ends) {
         followIfStartedTwice(event, state);
-      } else if (state != World.ABSENT) {
-        hindsight.ending(event, state);
       }
       marker.untraced(event, state, ends);
     }
@@ -530,34 +514,33 @@ final class Tracker {
   private boolean holdsNoBinding() {
     return cases.marks.isEmpty()
         && cases.abandoned.isEmpty()
-        && !judge.isWaiting()
-        && hindsight.isIdle();
+        && !judge.isWaiting();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
   long digest() {
     long digest = timeline.digest(!presumption.isExact()) + presumption.digest();
-    for (BindingMap map : maps()) {
+    for (BindingMap map : maps().values()) {
       digest = digest * 31 + map.digest();
     }
     return digest;
   }
 
-  /** All that is kept by binding. The order is part of the stored format. */
-  List<BindingMap> maps() {
-    return List.of(
-        cases.table,
-        cases.marks.map(),
-        cases.abandoned.map(),
-        judge.heldBack.map(),
-        hindsight.map(),
-        cases.lull.map(),
-        dropKeys);
+  /** All that is kept by binding, by its number in snapshots. Older ones also have a number 4. */
+  SortedMap<Integer, BindingMap> maps() {
+    return new TreeMap<>(
+        Map.of(
+            0, cases.table,
+            1, cases.marks.map(),
+            2, cases.abandoned.map(),
+            3, judge.heldBack.map(),
+            5, cases.lull.map(),
+            6, dropKeys));
   }
 
   /** Gives back the memory. */
   void close() {
-    maps().forEach(BindingMap::clear);
+    maps().values().forEach(BindingMap::clear);
     judge.close();
     marker.close();
   }

@@ -275,6 +275,32 @@ class GapsPropertyTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aSliceThatFailsWithItsLateEventsHasAViolationOrASuspect(int seed) {
+    for (int variant = 0; variant < 8; variant++) {
+      RandomCase given =
+          variant == 0
+              ? new RandomCase(8 * seed, RULES, EVENTS)
+              : new RandomCase(8 * seed + variant, EVENTS / 4, BriefRules::write);
+      RandomGaps gaps = new RandomGaps(given);
+      gaps.add(Fate.LATE_EVENTS);
+
+      List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
+
+      List<Finding> heard = findings(verdicts, v -> v.isViolation() || v.suspect());
+      assertThat(interpret(given.rules, given.trace, given.endNs))
+          .as(given.text)
+          .filteredOn(Finding::isViolation)
+          .allMatch(real ->
+              heard.stream()
+                  .anyMatch(told ->
+                      told.rule().equals(real.rule())
+                          && told.timeNs() <= real.timeNs()
+                          && real.binding().entrySet().containsAll(told.binding().entrySet())));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void twinsHaveOneDigestOfTheirDoubtWhateverTheirPasts(int seed) {
     for (int variant = 0; variant < 4; variant++) {
       RandomCase given =

@@ -12,17 +12,22 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A late event is judged by the state that it would have met at its own time. */
+/** A late event that may have led to a failure is a suspect, whatever has been forgotten since. */
 class LateFailuresTest extends Scenarios {
+  private static final String DOOR =
+      "state start { on lock -> shut } state shut { on hold fail \"shut\" on unlock -> done }";
+
   @Test
   void aSilentSourcesEventIsASuspectIfItsInstanceHasEndedSince() {
-    trace.close(1, "once").close(1, "twice").close(1, "before");
+    trace.close(1, "once").close(1, "twice").close(1, "other").hold(10, "other", "h");
     silence(5, 60);
-    trace.reopen(6, "before").close(30, "after");
-    for (String account : List.of("once", "twice", "before", "after", "never")) {
+    for (String account : List.of("once", "twice")) {
       trace.hold(10, account, "h").arrivingAt(60);
     }
     trace.reopen(20, "once").reopen(20, "twice").close(21, "twice").reopen(22, "twice");
@@ -30,50 +35,91 @@ class LateFailuresTest extends Scenarios {
     assertThat(suspects(CLOSED))
         .containsExactlyInAnyOrder(
             "once: new hold on a closed account", "twice: new hold on a closed account");
+    assertThat(verdicts(CLOSED)).contains("other 10 new hold on a closed account");
   }
 
   @Test
-  void afterFiveMinutesOfSilenceNothingIsKeptAndTheBindingIsOnlyNamed() {
-    program =
-        door(
-            "state start { on lock -> shut } state shut { on hold fail \"shut\" on unlock -> done }");
+  void alsoAfterALongSilenceInWhichNothingIsKept() {
+    program = door(DOOR);
     silence(5, 400);
     step(1, "lock").hold(10, "a", "h").arrivingAt(400);
     step(20, "unlock");
-    step(310, "lock");
-    step(320, "unlock");
     Fleet early = Fleet.plain(program);
-    early.run(trace.inputs().stream().filter(input -> input.placeNs() < at(350)).toList(), at(350));
+    early.run(trace.inputs().stream().filter(input -> input.placeNs() < at(30)).toList(), at(30));
 
     assertThat(early.doubtBytesAtEnd()).isZero();
-    assertThat(suspects("r")).isEmpty();
-    assertThat(verdicts("r")).contains("a 10 inconclusive");
+    assertThat(suspects("r")).containsExactly("a: shut");
   }
 
   @Test
-  void anInstanceThatHasMovedOnTellsWhereItWas() {
+  void alsoIfItsInstanceHasTimedOutAndItsFieldsDecide() {
+    trace.hold(1, "a", "h").capture(2, "h", 1).arrivingAt(60);
+
+    assertThat(suspects(WITHIN)).containsExactly("h: captured more than was held");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 60})
+  void oneThatStartedADeadlineIsASuspectWhetherOrNotThatHasPassed(int arrival) {
+    trace.hold(1, "a", "h").arrivingAt(arrival);
+
+    assertThat(suspects(SETTLED)).containsExactly("h: neither captured nor released");
+  }
+
+  @Test
+  void aValueThatIsForgottenShowsAsAQuestionMark() {
     program =
         door(
             """
-            state start { on lock -> shut  on hold fail "too soon" }
-            state shut  { on hold fail "shut"  on unlock -> free }
-            state free  { }
+            var n: int = 0
+            state start { on lock set n = n + 1  on unlock if n > 1 fail f"locked {n} times" -> done }
             """);
-    trace.hold(0, "a", "h").arrivingAt(60).hold(10, "a", "h").arrivingAt(60);
-    trace.hold(30, "a", "h").arrivingAt(60);
-    step(1, "lock");
-    step(20, "unlock");
+    step(1, "lock").arrivingAt(60);
 
-    assertThat(suspects("r")).containsExactlyInAnyOrder("a: too soon", "a: shut");
+    assertThat(suspects("r")).containsExactly("a: locked ? times");
   }
 
   @Test
-  void anEventThatWouldHaveBegunAnEarlierInstanceNamesItsBinding() {
+  void oneThatCanOnlyHaveSparedAFailureIsNoSuspect() {
+    trace.close(1, "a").reopen(2, "a").arrivingAt(60);
+
+    assertThat(suspects(CLOSED)).isEmpty();
+    assertThat(verdicts(CLOSED)).contains("a 2 inconclusive");
+  }
+
+  @Test
+  void anEndIsASuspectWhereHavingNoInstanceFails() {
+    program =
+        door("state start { on lock -> shut on hold fail \"open\" } state shut { on unlock -> done }");
+    step(1, "lock");
+    step(2, "unlock").arrivingAt(60).hold(3, "a", "h");
+
+    assertThat(suspects("r")).containsExactly("a: open");
+  }
+
+  @Test
+  void aTextThatHasBeenReplacedAndHasStoppedStillSuspectsIt() {
+    RuleSet edited = door(DOOR.replace("on unlock", "after 9s")).history().getFirst().rules();
+    program =
+        Program.of(
+            List.of(
+                door(DOOR).history().getFirst(),
+                new AppliedRules(edited, at(100), Set.of()),
+                new AppliedRules(edited, at(110), Set.of(), Set.of(0), null, true)),
+            0);
+    step(1, "lock").hold(2, "a", "h").arrivingAt(200);
+    step(3, "unlock");
+
+    assertThat(suspects("r")).containsExactly("a: shut");
+  }
+
+  @Test
+  void anEventThatWouldHaveBegunAnEarlierInstanceIsASuspect() {
     trace.notice(new Opened(at(0), silent(0, "close")));
     trace.close(1, "a").arrivingAt(60).hold(2, "a", "h").reopen(3, "a").close(4, "a");
     trace.notice(new Ended(at(60), GAP, at(60), true));
 
-    assertThat(verdicts(CLOSED)).contains("a 1 inconclusive");
+    assertThat(suspects(CLOSED)).containsExactly("a: new hold on a closed account");
   }
 
   @Test
@@ -103,7 +149,7 @@ class LateFailuresTest extends Scenarios {
   void anEventThatLacksAKeyIsReportedUnderThoseThatItHas() {
     trace.hold(1, "a", "h").close(2, "a").capture(3, "h", 1).arrivingAt(60).release(4, "h");
 
-    assertThat(verdicts(ENDS)).contains("h 3 inconclusive");
+    assertThat(suspects(ENDS)).containsExactly("h: captured after the account closed");
   }
 
   @Test
@@ -122,7 +168,7 @@ class LateFailuresTest extends Scenarios {
                 """));
     trace.hold(1, "a", "h").close(2, "a").capture(3, "h", 1).arrivingAt(60).reopen(4, "a");
 
-    assertThat(verdicts("r")).contains("h 3 inconclusive");
+    assertThat(suspects("r")).containsExactly("h: closed");
   }
 
   @Test
@@ -174,7 +220,7 @@ class LateFailuresTest extends Scenarios {
     }
     return all.stream()
         .filter(verdict -> verdict.suspect() && verdict.rule().name().equals(rule))
-        .map(verdict -> verdict.binding().get("account") + ": " + verdict.message())
+        .map(verdict -> verdict.binding().values().iterator().next() + ": " + verdict.message())
         .toList();
   }
 }

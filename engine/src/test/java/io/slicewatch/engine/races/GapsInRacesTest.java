@@ -385,21 +385,20 @@ final class GapsInRacesTest extends StampedScenarios {
                   state released { on release fail "twice" }
                 }
                 """))
-        .containsExactly("suspect 15000");
+        .containsExactly("suspect 1200", "suspect 15000");
   }
 
   @Test
-  void aLateEventIsNoSuspectForAStateThatBeganAfterIt() {
+  void aLateEventIsNoViolationForAStateThatBeganAfterIt() {
     emit(5000, 0, "guard", "lock");
     emit(7000, 0, "visitor", "open");
     lateFrom(1000);
 
-    assertThat(failures(DOOR)).isEmpty();
+    assertThat(failures(DOOR)).containsExactly("suspect 1000");
   }
 
   @Test
-  @KnownBug("V18")
-  void alsoIfNobodyKnewThatItsSourceWasSilent() {
+  void aLateEventIsASuspectThoughNobodyKnewThatItsSourceWasSilent() {
     emit(0, 0, "guard", "lock");
     emit(5000, 0, "guard", "unlock");
     emit(7000, 0, "visitor", "open");

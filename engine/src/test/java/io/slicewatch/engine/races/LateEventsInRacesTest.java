@@ -126,7 +126,7 @@ class LateEventsInRacesTest extends StampedScenarios {
     emit(9001, 1, "newcomer", "unlock");
     lateFrom(1100);
 
-    assertThat(failures(DOOR)).containsExactly("violation 4500");
+    assertThat(failures(DOOR)).containsExactly("violation 4500", "suspect 1000");
     assertThat(withdrawnMs(DOOR, 1)).isEmpty();
   }
 }

@@ -141,7 +141,7 @@ public final class Route {
 
   /**
    * Whether an event that was refused as late goes through this route though its version has
-   * stopped, since it may withdraw that version's violations.
+   * stopped, since it may be that version's suspect, or withdraw its violations.
    *
    * @param timeNs its place in the trace
    * @param originalNs its own time
@@ -149,8 +149,7 @@ public final class Route {
   public boolean takesLateNews(long timeNs, long originalNs) {
     return timeNs >= untilNs
         && untilNs == rule.untilNs()
-        && earliestNs(originalNs) < untilNs
-        && kind != Kind.READER;
+        && earliestNs(originalNs) < untilNs;
   }
 
   /** The earliest time among others that a late event may have, given both sides' bounds. */
