@@ -512,9 +512,7 @@ final class Tracker {
   }
 
   private boolean holdsNoBinding() {
-    return cases.marks.isEmpty()
-        && cases.abandoned.isEmpty()
-        && !judge.isWaiting();
+    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */

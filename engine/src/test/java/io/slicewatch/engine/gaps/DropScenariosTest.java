@@ -109,7 +109,8 @@ class DropScenariosTest extends Scenarios {
     trace.hold(30, "a", "h").hold(30, "a", "other").close(31, "a");
 
     assertThat(verdicts("r"))
-        .containsExactlyInAnyOrder("* 5 inconclusive", "h 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
+        .containsExactlyInAnyOrder(
+            "* 5 inconclusive", "h 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
   }
 
   @ParameterizedTest

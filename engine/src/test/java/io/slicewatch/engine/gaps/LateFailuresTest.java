@@ -91,7 +91,8 @@ class LateFailuresTest extends Scenarios {
   @Test
   void anEndIsASuspectWhereHavingNoInstanceFails() {
     program =
-        door("state start { on lock -> shut on hold fail \"open\" } state shut { on unlock -> done }");
+        door(
+            "state start { on lock -> shut on hold fail \"open\" } state shut { on unlock -> done }");
     step(1, "lock");
     step(2, "unlock").arrivingAt(60).hold(3, "a", "h");
 

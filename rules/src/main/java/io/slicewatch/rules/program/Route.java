@@ -147,9 +147,7 @@ public final class Route {
    * @param originalNs its own time
    */
   public boolean takesLateNews(long timeNs, long originalNs) {
-    return timeNs >= untilNs
-        && untilNs == rule.untilNs()
-        && earliestNs(originalNs) < untilNs;
+    return timeNs >= untilNs && untilNs == rule.untilNs() && earliestNs(originalNs) < untilNs;
   }
 
   /** The earliest time among others that a late event may have, given both sides' bounds. */
