@@ -138,7 +138,8 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--source-column",
       paramLabel = "NAME",
-      description = "The member with the source, or none. Default: source, in Slicewatch's own JSON.")
+      description =
+          "The member with the source, or none. Default: source, in Slicewatch's own JSON.")
   @Nullable String sourceColumn;
 
   @Option(

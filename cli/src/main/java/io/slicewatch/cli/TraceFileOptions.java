@@ -91,7 +91,15 @@ final class TraceFileOptions {
 
   TraceOptions options() {
     return new TraceOptions(
-        eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys, keepOrder);
+        eventColumn,
+        timeColumn,
+        sourceColumn,
+        afterColumn,
+        lostColumn,
+        timeUnit,
+        zone,
+        exactKeys,
+        keepOrder);
   }
 
   Resources resources() {

@@ -286,7 +286,8 @@ class KafkaTest {
       send(producer, "visits", 0, record.formatted("buy", now.plusMillis(900), "stranger"));
     }
     assertThat(first.onExit().join().exitValue()).isEqualTo(2);
-    assertThat(children.outputOf(first)).contains("visits-0: field 'source'", "--source-column none");
+    assertThat(children.outputOf(first))
+        .contains("visits-0: field 'source'", "--source-column none");
 
     command.command().add("--source-column=none");
     Process second = ready(command);

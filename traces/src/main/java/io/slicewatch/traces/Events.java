@@ -66,7 +66,8 @@ public final class Events {
   /** Lines that have no source and no sequence numbers yet, in a form for {@link #unpack}. */
   byte[] pack() {
     int valueBytes = size == 0 ? 0 : ends[size - 1];
-    ByteBuffer packed = ByteBuffer.allocate(PACKED_HEAD_BYTES + size * PACKED_LINE_BYTES + valueBytes);
+    ByteBuffer packed =
+        ByteBuffer.allocate(PACKED_HEAD_BYTES + size * PACKED_LINE_BYTES + valueBytes);
     packed.putLong(firstLine).putInt(size);
     for (int event = 0; event < size; event++) {
       packed.putLong(timesNs[event]).putLong(tagsNs[event]);
@@ -85,7 +86,8 @@ public final class Events {
     int count = packed.getInt();
     for (int event = 0; event < count; event++, events.size++) {
       var _ = events.reserve();
-      packed.position(PACKED_HEAD_BYTES + (backwards ? count - 1 - event : event) * PACKED_LINE_BYTES);
+      packed.position(
+          PACKED_HEAD_BYTES + (backwards ? count - 1 - event : event) * PACKED_LINE_BYTES);
       events.timesNs[event] = packed.getLong();
       events.tagsNs[event] = packed.getLong();
       events.lines[event] = packed.getInt();
@@ -97,7 +99,8 @@ public final class Events {
       events.lost[event] = packed.get() != 0;
       events.sourceless[event] = true;
     }
-    events.bytes = Arrays.copyOfRange(bytes, PACKED_HEAD_BYTES + count * PACKED_LINE_BYTES, bytes.length);
+    events.bytes =
+        Arrays.copyOfRange(bytes, PACKED_HEAD_BYTES + count * PACKED_LINE_BYTES, bytes.length);
     return events;
   }
 

@@ -10,8 +10,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches of a trace's events, such as the routed ones of one range. They are kept as they came, and then handed
- * back by where they start. Any thread may add, and then one takes.
+ * Batches of a trace's events, such as the routed ones of one range. They are kept as they came,
+ * and then handed back by where they start. Any thread may add, and then one takes.
  */
 final class Pile {
   /** A batch in memory, or else its place on disk. */

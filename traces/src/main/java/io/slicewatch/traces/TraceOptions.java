@@ -52,7 +52,16 @@ public record TraceOptions(
       Times.@Nullable Unit timeUnit,
       @Nullable ZoneId zone,
       boolean exactKeys) {
-    this(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys, null);
+    this(
+        eventColumn,
+        timeColumn,
+        sourceColumn,
+        afterColumn,
+        lostColumn,
+        timeUnit,
+        zone,
+        exactKeys,
+        null);
   }
 
   @Nullable String columnFor(Meaning meaning) {

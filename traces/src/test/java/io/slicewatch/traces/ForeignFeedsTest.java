@@ -30,7 +30,11 @@ class ForeignFeedsTest {
 
   /** One order is delivered out of order, and one was truly paid before it was placed. */
   private static final List<String> DELIVERED =
-      List.of(line("placed", 5, "bad"), line("paid", 4, "bad"), line("paid", 9, "good"), line("placed", 8, "good"));
+      List.of(
+          line("placed", 5, "bad"),
+          line("paid", 4, "bad"),
+          line("paid", 9, "good"),
+          line("placed", 8, "good"));
 
   private final Path temp;
   private List<String> notes = List.of();
@@ -85,7 +89,11 @@ class ForeignFeedsTest {
   @Test
   void aFileThatIsNewestFirstIsReadFromItsEnd() {
     List<String> lines =
-        List.of(line("placed", 2, "bad"), line("paid", 2, "bad"), line("paid", 1, "good"), line("placed", 1, "good"));
+        List.of(
+            line("placed", 2, "bad"),
+            line("paid", 2, "bad"),
+            line("paid", 1, "good"),
+            line("placed", 1, "good"));
     TraceOptions keepsOrder =
         new TraceOptions("type", "time", null, null, null, null, null, false, true);
 
@@ -115,7 +123,8 @@ class ForeignFeedsTest {
   }
 
   private static List<String> inPieces(List<String> lines) {
-    return Reading.of(String.join("\n", lines).getBytes(UTF_8), TraceOptions.DEFAULT, 999, 3).events();
+    return Reading.of(String.join("\n", lines).getBytes(UTF_8), TraceOptions.DEFAULT, 999, 3)
+        .events();
   }
 
   private static String line(String type, int second, String order) {

@@ -105,8 +105,7 @@ public final class TraceCheck {
         new Declarations(program.types().stream().map(EventType::declaration).toList(), options);
     try {
       TraceSummary trace =
-          new TraceReader(input, declared, sources, false)
-              .read(resources, new Sorting(input));
+          new TraceReader(input, declared, sources, false).read(resources, new Sorting(input));
       if (trace.events() > 0) {
         runEngines(requireNonNull(sorter), trace, sink);
       }
