@@ -3,6 +3,7 @@ package io.slicewatch.server.api;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.RecordDecoder;
@@ -35,6 +36,7 @@ final class RelayedEvents {
 
   private final RelayBatch.Header header;
   private final RelayedLog log;
+  private final boolean followsRecords;
   private final long errorNs;
   private final Declarations declared;
   private final Sources names = new Sources();
@@ -65,6 +67,7 @@ final class RelayedEvents {
   RelayedEvents(RelayBatch batch, Readings rules, long skewNs) {
     header = batch.header();
     log = header.log();
+    followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
     errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
     List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
@@ -81,13 +84,26 @@ final class RelayedEvents {
     for (int i = 0; i < records.size(); i++) {
       long timeNs = read(i, records.get(i));
       if (i >= records.size() - RECORDS_THAT_PROMISE) {
-        // A record's own time may be a date to come, but the log's says when it was written.
-        backlogNs = Math.min(backlogNs, Math.min(timeNs, records.get(i).timeNs()));
+        backlogNs = Math.min(backlogNs, progressNs(timeNs, records.get(i).timeNs()));
       }
     }
     if (layout != null) {
       rules.outspelt.forEach(others -> loseOutspelt(records, Declarations.of(others, layout)));
     }
+  }
+
+  /**
+   * How far the record that was read last shows the log to have got, or {@link Long#MAX_VALUE} if
+   * it shows nothing. Its own time may be a date to come, but the log's says when it was written.
+   */
+  private long progressNs(long timeNs, long writtenNs) {
+    if (!followsRecords) {
+      return Math.min(timeNs, writtenNs);
+    }
+    long ownNs = decoder.lastTimeNs();
+    return ownNs == Events.ABSENT || ownNs > writtenNs + Protocol.MAX_AHEAD_NS
+        ? Long.MAX_VALUE
+        : Math.min(ownNs, writtenNs);
   }
 
   /** Records that an old version needs under another name are, for it, unread. */
@@ -112,11 +128,15 @@ final class RelayedEvents {
     try {
       decoder.decode(entry.value(), entry.timeNs());
     } catch (TraceException wrong) {
-      if (decoder.lastType() == Events.UNDECLARED) {
+      String why = String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
+      if (wrong.needsOption()) {
+        // The log keeps its position, so a command that is given the option loses nothing.
+        throw HttpFailure.badRequest(log.name() + ": " + why);
+      } else if (decoder.lastType() == Events.UNDECLARED) {
         ignore();
         return entry.timeNs();
       }
-      complain(number, String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", ""));
+      complain(number, why);
       if (!decoder.salvageKeys()) {
         return unread(decoder, declared, entry);
       }
@@ -196,7 +216,7 @@ final class RelayedEvents {
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 
     List<Post.Loss> losses = unread.losses();
-    if (hasFalseStamp || !hasTrueStamp) {
+    if (hasFalseStamp || !hasTrueStamp || followsRecords) {
       losses.addAll(unread.guessesSinceThePromise());
     }
     for (RelayBatch.Loss loss : header.losses()) {
