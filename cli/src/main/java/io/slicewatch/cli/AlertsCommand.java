@@ -58,6 +58,9 @@ final class AlertsCommand implements Callable<Integer> {
 
   private boolean hasSkipped;
 
+  /** What is missing before this cursor was gone at the start, or has been reported. */
+  private long completeFrom;
+
   @Override
   public Integer call() {
     if (!from.matches("end|[0-9]{1,18}")) {
@@ -74,12 +77,13 @@ final class AlertsCommand implements Callable<Integer> {
   }
 
   private void print(ClusterClient.VerdictPage page) {
-    if (page.hasSkipped()) {
+    if (page.hasSkipped() && page.completeFrom() > completeFrom) {
       hasSkipped = true;
       System.err.println(
           "slicewatch: some verdicts left the log before they could be read; see 'slicewatch retention'");
     }
-    page.verdicts()
+    completeFrom = page.completeFrom();
+ page.verdicts()
         .linesByBatch()
         .map(lines -> json ? lines : toText(lines))
         .forEachOrdered(this::write);

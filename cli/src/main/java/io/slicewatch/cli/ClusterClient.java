@@ -69,9 +69,10 @@ final class ClusterClient {
    * @param end the cursor after the newest verdict stored so far
    * @param cluster the ID of the cluster that these cursors belong to
    * @param hasSkipped whether verdicts after the cursor that was asked for had left the log
+   * @param completeFrom the cursor from which none has
    */
   record VerdictPage(
-      CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped) {
+      CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped, long completeFrom) {
     /** The verdicts in JSON, one a line. */
     byte[] lines() {
       return verdicts.toLines();
@@ -206,7 +207,8 @@ final class ClusterClient {
         answer.headers().getHeaderFieldLong("Slicewatch-Ahead", ahead == null ? 0 : ahead),
         answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
         cluster,
-        Boolean.parseBoolean(answer.headers().getHeaderField("Slicewatch-Skipped")));
+        Boolean.parseBoolean(answer.headers().getHeaderField("Slicewatch-Skipped")),
+ answer.headers().getHeaderFieldLong("Slicewatch-Complete", 0));
   }
 
   /** Posts an operator's request, and prints the cluster's word on it. */

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.verdicts;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Map;
 /**
  * A stretch of the verdict log, from one batch of verdicts to the same or a later one.
  *
@@ -7,6 +11,7 @@ package io.slicewatch.cluster.verdicts;
  * @param minTimeNs no verdict in it has an earlier time
  * @param maxTimeNs no verdict in it has a later time
  * @param storedNs the cluster's time when the newest was stored, or later
+ * @param bytesByRule for the few rules with the most in it, at least how much they have
  */
 public record Run(
     long firstOffset,
@@ -15,7 +20,15 @@ public record Run(
     long bytes,
     long minTimeNs,
     long maxTimeNs,
-    long storedNs) {
+    long storedNs,
+    Map<String, Long> bytesByRule) {
+  private static final int NAMED_RULES = 4;
+
+  /** Earlier releases named no rules. */
+  public Run {
+    bytesByRule = Objects.requireNonNullElse(bytesByRule, Map.of());
+  }
+
   /** The run that is one batch. */
   static Run of(long offset, byte[] batch, long nowNs) {
     long count = 0;
@@ -25,10 +38,16 @@ public record Run(
       minNs = Math.min(minNs, verdict.timeNs());
       maxNs = Math.max(maxNs, verdict.timeNs());
     }
-    return new Run(offset, offset + 1, count, batch.length, minNs, maxNs, nowNs);
+    Map<String, Long> ofRule = Map.of(VerdictBatch.ruleOf(batch), (long) batch.length);
+ return new Run(offset, offset + 1, count, batch.length, minNs, maxNs, nowNs, ofRule);
   }
 
   Run plus(Run later) {
+    Map<String, Long> both = new TreeMap<>(bytesByRule);
+    later.bytesByRule.forEach((rule, more) -> both.merge(rule, more, Long::sum));
+    while (both.size() > NAMED_RULES) {
+      both.values().remove(Collections.min(both.values()));
+    }
     return new Run(
         firstOffset,
         later.end,
@@ -36,15 +55,15 @@ public record Run(
         bytes + later.bytes,
         Math.min(minTimeNs, later.minTimeNs),
         Math.max(maxTimeNs, later.maxTimeNs),
-        Math.max(storedNs, later.storedNs));
+        Math.max(storedNs, later.storedNs), both);
   }
 
   Run storedAt(long timeNs) {
-    return new Run(firstOffset, end, verdicts, bytes, minTimeNs, maxTimeNs, timeNs);
+    return new Run(firstOffset, end, verdicts, bytes, minTimeNs, maxTimeNs, timeNs, bytesByRule);
   }
 
   /** What is left from an offset on. Its counts and times stay, and so are only bounds. */
   Run from(long offset) {
-    return new Run(offset, end, verdicts, bytes, minTimeNs, maxTimeNs, storedNs);
+    return new Run(offset, end, verdicts, bytes, minTimeNs, maxTimeNs, storedNs, bytesByRule);
   }
 }

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.verdicts;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,6 +10,9 @@ import java.util.List;
 /**
  * The table of contents of the verdict log, oldest first. Retention drops whole runs, and a new
  * primary reads back only those that could hold a repeat.
+ *
+ * <p>From some offset on the log is <em>whole</em>. Before that it has only what is in {@link
+ * Bundles}, each of which counts as a run.
  */
 final class Runs {
   private static final long RUN_BYTES = 2 << 20;
@@ -18,12 +24,15 @@ final class Runs {
   private static final long ASSUMED_VERDICT_BYTES = 100;
 
   private final List<Run> runs = new ArrayList<>();
+  private final Bundles bundles = new Bundles();
+  private long wholeFrom;
   private long lastOpenedNs;
   private long verdicts;
   private long bytes;
   private long expiredEnd;
 
-  void restore(List<Run> saved, long savedExpiredEnd) {
+  void restore(List<Run> saved, long savedExpiredEnd, long savedWholeFrom) {
+ wholeFrom = savedWholeFrom;
     saved.forEach(this::open);
     expiredEnd = savedExpiredEnd;
   }
@@ -42,7 +51,8 @@ final class Runs {
                 run.verdicts() * ASSUMED_VERDICT_BYTES,
                 run.minTimeNs(),
                 run.maxTimeNs(),
-                run.storedNs()));
+                run.storedNs(),
+ Map.of()));
       }
     }
   }
@@ -62,36 +72,88 @@ final class Runs {
 
   /** Forgets what lies below an offset. */
   void trim(long offset) {
+    expire(Math.max(removeBelow(offset), bundles.endOf(place -> place.entry() < offset)));
+  }
+
+  /** Forgets the bundles whose verdicts were all stored before a time. */
+  void expireBundles(long storedNs) {
+    expire(bundles.endOf(place -> place.span().storedNs() < storedNs));
+  }
+
+  /** Takes in a bundle that has been committed at an offset. */
+  void add(long entry, Bundle bundle) {
+    // Trims are not in the log, so a new primary that replays it has yet to hear of the last.
+    long trimmedEnd = removeBelow(bundle.wholeFrom());
+    removeBelow(bundle.end());
+    bundles.add(entry, bundle);
+    expire(trimmedEnd);
+  }
+
+  private void expire(long offset) {
+    expiredEnd = Math.max(expiredEnd, offset);
+    bundles.expire(expiredEnd);
+  }
+
+  /** Returns the end of the last run that it has removed or shortened, or 0. */
+  private long removeBelow(long offset) {
+    wholeFrom = Math.max(wholeFrom, offset);
+    long end = 0;
     while (!runs.isEmpty() && runs.getFirst().firstOffset() < offset) {
       Run first = runs.getFirst();
-      expiredEnd = Math.min(offset, first.end());
+      end = Math.min(offset, first.end());
       if (first.end() > offset) {
         runs.set(0, first.from(offset));
       } else {
         count(runs.removeFirst(), -1);
       }
     }
+ return end;
   }
 
   /** Makes every run count as stored so much later, but not after a time. */
   void rejuvenate(long byNs, long latestNs) {
-    runs.replaceAll(
-        run -> run.storedAt(Math.max(run.storedNs(), Math.min(latestNs, run.storedNs() + byNs))));
+    UnaryOperator<Run> later =
+        run -> run.storedAt(Math.max(run.storedNs(), Math.min(latestNs, run.storedNs() + byNs)));
+    runs.replaceAll(later);
+    bundles.replaceSpans(later);
   }
 
   List<Run> all() {
+    return Stream.concat(bundled(), runs.stream()).toList();
+  }
+
+  private Stream<Run> bundled() {
+    return bundles.places().stream().map(Bundles.Place::span);
+  }
+
+  Bundles bundles() {
+    return bundles;
+  }
+
+  /** The offset from which every entry is still where it was appended. */
+  long wholeFrom() {
+    return wholeFrom;
+  }
+
+  /** No verdict is kept from before this offset. */
+  long firstKept() {
+    return bundled().mapToLong(Run::firstOffset).findFirst().orElse(wholeFrom);
+  }
+
+  /** The runs from {@link #wholeFrom} on. */
+  List<Run> whole() {
     return Collections.unmodifiableList(runs);
   }
 
   long verdicts() {
-    return verdicts;
+    return verdicts + bundled().mapToLong(Run::verdicts).sum();
   }
 
   long bytes() {
-    return bytes;
+    return bytes + bundled().mapToLong(Run::bytes).sum();
   }
 
-  /** The offset after the last verdict that has been trimmed, or 0. */
+  /** See {@link VerdictMessage.Page#expiredEnd}. */
   long expiredEnd() {
     return expiredEnd;
   }

@@ -22,6 +22,15 @@ final class Trimming {
   /** A disk that has cost verdicts is known to be short for this long after. */
   private static final int REMEMBERED_TICKS = 120;
 
+  /**
+   * What should leave the log.
+   *
+   * @param forAge the offset before which nothing is wanted
+   * @param forRoom the one before which all would have to go, for the rest to fit in the limit
+   * @param oldestStoredNs what was stored before this time is too old
+   */
+  record Cut(long forAge, long forRoom, long limitBytes, long oldestStoredNs) {}
+
   private final Log log;
   private final Runs runs;
   private long bytesNotYetFreed;
@@ -54,8 +63,8 @@ final class Trimming {
     bytesNotYetFreed += bytes;
   }
 
-  /** The offset from which the log should be kept. Call it twice a second. */
-  long keptFrom(long trimOffset, Retention retention, long nowNs) {
+  /** Call it twice a second. */
+  Cut cut(long trimOffset, Retention retention, long nowNs) {
     long diskLimitBytes = diskLimitBytes();
     shortTicks = runs.bytes() > diskLimitBytes ? shortTicks + 1 : 0;
     if (shortTicks <= PATIENCE_TICKS && ticksSinceCut >= REMEMBERED_TICKS) {
@@ -64,24 +73,30 @@ final class Trimming {
     bytesNotYetFreed -= bytesNotYetFreed / 4;
     isCutByDisk = false;
     long bytes = runs.bytes();
-    long keptFrom = trimOffset;
-    long firstVerdict = log.committedEnd();
-    for (Run run : runs.all()) {
-      boolean isUnwanted =
-          nowNs - run.storedNs() > retention.ageNs() || bytes > retention.maxBytes();
+    long oldestStoredNs = nowNs - retention.ageNs();
+    long forAge = trimOffset;
+    long forRoom = trimOffset;
+    long firstWanted = Math.min(log.committedEnd(), runs.bundles().firstEntry());
+    for (Run run : runs.whole()) {
+      boolean isOld = run.storedNs() < oldestStoredNs;
+      firstWanted = isOld ? firstWanted : Math.min(firstWanted, run.firstOffset());
+      boolean isUnwanted = isOld || bytes > retention.maxBytes();
       if (!isUnwanted && bytes <= diskLimitBytes) {
-        firstVerdict = run.firstOffset();
+        
         break;
       }
       isCutByDisk |= !isUnwanted;
       bytes -= run.bytes();
-      keptFrom = run.end();
+      forRoom = run.end();
+ forAge = isOld ? run.end() : forAge;
     }
     ticksSinceCut = isCutByDisk ? 0 : Math.min(REMEMBERED_TICKS, ticksSinceCut + 1);
-    return firstVerdict - keptFrom > IDLE_ENTRIES ? firstVerdict : keptFrom;
+    forAge = firstWanted - forAge > IDLE_ENTRIES ? firstWanted : forAge;
+    long limitBytes = Math.min(diskLimitBytes, retention.maxBytes());
+    return new Cut(forAge, Math.max(forAge, forRoom), limitBytes, oldestStoredNs);
   }
 
-  /** Whether the last {@link #keptFrom} dropped verdicts that the operator wants kept. */
+  /** Whether the last {@link #cut} dropped verdicts that the operator wants kept. */
   boolean isCutByDisk() {
     return isCutByDisk;
   }

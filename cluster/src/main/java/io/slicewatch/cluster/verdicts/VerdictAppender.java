@@ -45,6 +45,7 @@ final class VerdictAppender {
   private final Context context;
   private final Log log;
   private final Runs runs;
+ private final StoredBatches stored;
   private final BooleanSupplier mustWaitForRoom;
   private final long indexBytes;
   private final long maxQueuedBytes;
@@ -66,6 +67,7 @@ final class VerdictAppender {
     this.context = context;
     this.log = log;
     this.runs = runs;
+ this.stored = new StoredBatches(log, runs);
     this.mustWaitForRoom = mustWaitForRoom;
     this.indexBytes = Math.min(memoryBytes / 32, 256 << 20);
     this.maxQueuedBytes = Math.clamp(memoryBytes / 32, 1 << 20, 64 << 20);
@@ -100,9 +102,9 @@ final class VerdictAppender {
       admit();
     }
     while (!appended.isEmpty() && appended.element().end <= log.committedEnd()) {
-      Publication stored = appended.remove().publication;
-      known.remove(stored);
-      context.send(stored.relay, new Published(stored.number));
+      Publication done = appended.remove().publication;
+      known.remove(done);
+      context.send(done.relay, new Published(done.number));
     }
   }
 
@@ -160,31 +162,22 @@ final class VerdictAppender {
 
   /** If the entries cannot be had now, a later {@link #advance} asks again. */
   private void readBack(UnindexedRuns.Part part) {
-    Loss loss = log.lossAt(part.firstOffset());
-    if (loss != null) {
-      unindexed.remove(part.firstOffset(), loss.endOffset());
-      return;
+    long offset = part.firstOffset();
+    long readable = stored.pastHole(offset);
+    if (readable > offset) {
+      unindexed.remove(offset, readable);
+    } else if (offsetsBeingRead.size() < MAX_READS && offsetsBeingRead.add(offset)) {
+      stored.read(offset, READ_BACK_BYTES, found -> takeBack(offset, found), () -> offsetsBeingRead.remove(offset));
     }
-    if (offsetsBeingRead.size() == MAX_READS || !offsetsBeingRead.add(part.firstOffset())) {
-      return;
-    }
-    log.read(
-        part.firstOffset(),
-        READ_BACK_BYTES,
-        entries -> {
-          offsetsBeingRead.remove(part.firstOffset());
-          if (!entries.isEmpty()) {
-            takeBack(part, entries);
-          }
-        });
   }
 
-  private void takeBack(UnindexedRuns.Part part, List<byte[]> entries) {
-    for (byte[] batch : entries.stream().filter(VerdictBatch::isBatch).toList()) {
+  private void takeBack(long offset, StoredBatches.Found found) {
+    offsetsBeingRead.remove(offset);
+    for (byte[] batch : found.batches().values()) {
       index.claimSuspects(batch);
       addToIndex(null, batch);
     }
-    unindexed.remove(part.firstOffset(), part.firstOffset() + entries.size());
+    unindexed.remove(offset, found.next());
     advance();
   }
 

@@ -63,7 +63,9 @@ public interface VerdictMessage extends Message {
    * @param batches each to be read with {@link VerdictBatch}
    * @param offsets the cursor of each batch
    * @param ahead for the next {@link Read#ahead}
-   * @param expiredEnd the cursor after the last verdict that has left the log, or 0
+   * @param expiredEnd the cursor after the last verdict that has left the log with all before it
+   * @param expiredEnds the same for each rule that has had to make room since, and has lost verdicts
+   *     from the request's cursor on
    */
   record Page(
       long from,
@@ -72,11 +74,17 @@ public interface VerdictMessage extends Message {
       List<byte[]> batches,
       List<Long> offsets,
       long ahead,
-      long expiredEnd)
-      implements VerdictMessage {
-    /** Whether a reader that asked for this cursor has missed verdicts. */
+      long expiredEnd, Map<String, Long> expiredEnds) implements VerdictMessage {
+    /** Whether a reader that asked for this cursor misses verdicts, in this page or later. */
     public boolean skipsVerdictsFrom(long cursor) {
-      return cursor < Math.min(from, expiredEnd);
+      return cursor < completeFrom(null);
+    }
+
+    /** The cursor from which the log lacks no verdict of a rule, or with null of any. */
+    public long completeFrom(@Nullable String rule) {
+      return rule == null
+          ? expiredEnds.values().stream().reduce(expiredEnd, Math::max)
+          : expiredEnds.getOrDefault(rule, expiredEnd);
     }
   }
 

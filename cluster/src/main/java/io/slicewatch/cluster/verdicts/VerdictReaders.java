@@ -34,7 +34,8 @@ final class VerdictReaders {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long MAX_WAIT_NS = SECONDS.toNanos(60);
 
-  private record Reader(Address caller, long offset, int maxBytes, @Nullable Long ahead) {
+  /** It asked for {@code cursor}, and reads from {@code offset}, as nothing between is kept. */
+ private record Reader(Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead) {
     boolean lacks(long batchOffset, byte[] batch) {
       return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
     }
@@ -46,14 +47,15 @@ final class VerdictReaders {
   private final Map<Reader, Context.Timer> waiting = new LinkedHashMap<>();
   private final RecentBatches recent;
   private final RecentBatches small;
-  private final LongSupplier expiredEnd;
+  private final Runs runs;
+ private final StoredBatches stored;
 
   /** Beyond this, a read from the disk is not answered, and its sender asks again. */
   private final long maxReadingBytes;
 
   private long readingBytes;
 
-  VerdictReaders(Context context, Log log, long memoryBytes, LongSupplier expiredEnd) {
+  VerdictReaders(Context context, Log log, long memoryBytes, Runs runs) {
     long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
     this.recent = new RecentBatches(log.committedEnd(), recentBytes);
     this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);
@@ -61,21 +63,22 @@ final class VerdictReaders {
     this.context = context;
     this.log = log;
 
-    this.expiredEnd = expiredEnd;
+    this.runs = runs;
+ this.stored = new StoredBatches(log, runs);
   }
 
-  void read(Address caller, Read read, long firstKept) {
-    long offset = Math.max(read.cursor(), firstKept);
+  void read(Address caller, Read read) {
+    long offset = Math.max(read.cursor(), runs.firstKept());
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
-    Reader reader = new Reader(caller, offset, maxBytes, read.ahead());
-    Loss loss = log.lossAt(offset);
-    if (loss != null) {
-      answer(reader, Map.of(), loss.endOffset());
+    Reader reader = new Reader(caller, read.cursor(), offset, maxBytes, read.ahead());
+    long readable = stored.pastHole(offset);
+    if (readable > offset) {
+      answer(reader, Map.of(), readable);
     } else if (offset >= log.committedEnd()) {
       await(reader, read.waitNs());
     } else if (maxBytes == 0) {
       answer(reader, Map.of(), offset);
-    } else if (recent.reachBackTo(offset)) {
+    } else if (offset >= runs.wholeFrom() && recent.reachBackTo(offset)) {
       NavigableMap<Long, byte[]> page = recent.page(offset, maxBytes);
       answer(reader, page, recent.nextAfter(page, log.committedEnd()));
     } else {
@@ -130,22 +133,17 @@ final class VerdictReaders {
 
   private void readStored(Reader reader) {
     if (readingBytes <= maxReadingBytes) {
-      readingBytes += reader.maxBytes();
-      log.read(
+      Bundles.Place bundle = runs.bundles().from(reader.offset());
+      long bytes = bundle == null ? reader.maxBytes() : bundle.span().bytes();
+      readingBytes += bytes;
+      stored.read(
           reader.offset(),
           reader.maxBytes(),
-          entries -> {
-            readingBytes -= reader.maxBytes();
-            Map<Long, byte[]> page = new TreeMap<>();
-            for (int i = 0; i < entries.size(); i++) {
-              if (VerdictBatch.isBatch(entries.get(i))) {
-                page.put(reader.offset() + i, entries.get(i));
-              }
-            }
-            if (!entries.isEmpty()) {
-              answer(reader, page, reader.offset() + entries.size());
-            }
-          });
+          found -> {
+            readingBytes -= bytes;
+            answer(reader, found.batches(), found.next());
+          },
+          () -> readingBytes -= bytes);
     }
   }
 
@@ -159,6 +157,8 @@ final class VerdictReaders {
       batches.putAll(early);
       ahead = early.isEmpty() ? ahead : early.lastKey() + 1;
     }
+    Map<String, Long> expiredEnds = new TreeMap<>(runs.bundles().expiredEnds());
+    expiredEnds.values().removeIf(end -> end <= reader.cursor());
     context.send(
         reader.caller(),
         new Page(
@@ -168,6 +168,6 @@ final class VerdictReaders {
             List.copyOf(batches.values()),
             List.copyOf(batches.keySet()),
             ahead,
-            expiredEnd.getAsLong()));
+            runs.expiredEnd(), expiredEnds));
   }
 }

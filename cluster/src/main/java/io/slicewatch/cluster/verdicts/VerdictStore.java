@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * does.
  */
 public final class VerdictStore implements LogOwner {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int FORMAT_WITHOUT_BUNDLES = 2;
   private static final int FORMAT_WITHOUT_SIZES = 1;
   private static final byte[] BARRIER = {0};
   private static final long TICK_NS = MILLISECONDS.toNanos(500);
@@ -63,7 +64,10 @@ public final class VerdictStore implements LogOwner {
       List<Run> runs,
       Map<String, byte[]> values,
       long expiredEnd,
-      long cutByDiskNs) {}
+      long cutByDiskNs,
+ long wholeFrom,
+ List<Bundles.Place> bundles,
+ Map<String, Long> expiredEnds) {}
 
   private record Reply(long afterEnd, Runnable send) {}
 
@@ -71,8 +75,7 @@ public final class VerdictStore implements LogOwner {
       Log log,
       VerdictAppender appender,
       VerdictReaders readers,
-      Trimming trimming,
-      Context.Timer ticker) {}
+      Trimming trimming, Sifter sifter, Context.Timer ticker) {}
 
   private final Context context;
   private final NodeServices services;
@@ -98,7 +101,11 @@ public final class VerdictStore implements LogOwner {
   public void restore(byte[] head) {
     State state = Codec.decode(head, State.class);
     switch (state.format()) {
-      case FORMAT -> runs.restore(state.runs(), state.expiredEnd());
+      case FORMAT -> {
+        runs.restore(state.runs(), state.expiredEnd(), state.wholeFrom());
+        runs.bundles().restore(state.bundles(), state.expiredEnds());
+      }
+      case FORMAT_WITHOUT_BUNDLES -> runs.restore(state.runs(), state.expiredEnd(), 0);
       case FORMAT_WITHOUT_SIZES -> runs.restoreFirstVersion(state.runs(), state.end());
       default ->
           throw new IllegalStateException("unknown format of the verdict log: " + state.format());
@@ -113,6 +120,13 @@ public final class VerdictStore implements LogOwner {
     appliedEnd = offset + 1;
     if (StoredValues.isPut(entry)) {
       downtime.applyPut(entry);
+    } else if (Bundle.isBundle(entry)) {
+      long bytesBefore = runs.bytes();
+      runs.add(offset, Bundle.of(entry));
+      if (term != null) {
+        term.trimming().trimmed(bytesBefore + entry.length - runs.bytes());
+        term.sifter().committed();
+      }
     } else if (VerdictBatch.isBatch(entry)) {
       long longestNs = Math.min(LONGEST_RUN_NS, retention.ageNs() / 8);
       runs.add(Run.of(offset, entry, services.clock().nowNs()), longestNs);
@@ -131,7 +145,7 @@ public final class VerdictStore implements LogOwner {
   @Override
   public byte[] head() {
     return Codec.encode(
-        new State(FORMAT, appliedEnd, runs.all(), values.all(), runs.expiredEnd(), cutByDiskNs));
+        new State(FORMAT, appliedEnd, runs.whole(), values.all(), runs.expiredEnd(), cutByDiskNs, runs.wholeFrom(), runs.bundles().places(), runs.bundles().expiredEnds()));
   }
 
   @Override
@@ -144,8 +158,7 @@ public final class VerdictStore implements LogOwner {
         new Term(
             log,
             new VerdictAppender(context, log, runs, memoryBytes, trimming::mustWaitForRoom),
-            new VerdictReaders(context, log, memoryBytes, runs::expiredEnd),
-            trimming,
+            new VerdictReaders(context, log, memoryBytes, runs), trimming, new Sifter(log, runs),
             context.every(TICK_NS, this::tick));
   }
 
@@ -153,7 +166,7 @@ public final class VerdictStore implements LogOwner {
   public void receive(Address from, Message message) {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
-      case Read read -> term().readers().read(from, read, trimOffset);
+      case Read read -> term().readers().read(from, read);
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
       case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));
@@ -189,7 +202,7 @@ public final class VerdictStore implements LogOwner {
   }
 
   private End bounds() {
-    return new End(trimOffset, appliedEnd);
+    return new End(runs.firstKept(), appliedEnd);
   }
 
   private Span span(FindSince find) {
@@ -224,7 +237,7 @@ public final class VerdictStore implements LogOwner {
     long bytesBefore = runs.bytes();
     runs.trim(trimOffset);
     term().trimming().trimmed(bytesBefore - runs.bytes());
-    term().appender().trimmed(trimOffset);
+    term().appender().trimmed(runs.firstKept());
   }
 
   private void tick() {
@@ -234,7 +247,9 @@ public final class VerdictStore implements LogOwner {
     if (mark != null) {
       term().log().append(mark);
     }
-    long keptFrom = term().trimming().keptFrom(trimOffset, retention, downtime.ageingNs(nowNs));
+    long ageingNs = downtime.ageingNs(nowNs);
+    runs.expireBundles(ageingNs - retention.ageNs());
+    long keptFrom = term().sifter().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
     cutByDiskNs = term().trimming().isCutByDisk() ? nowNs : cutByDiskNs;
     if (keptFrom > trimOffset) {
       context.send(

@@ -77,7 +77,7 @@ final class GapSearch {
       if (page.batches().stream().anyMatch(batch -> names(batch, id))) {
         return Finding.KNOWN;
       }
-      isWhole &= page.from() <= cursor;
+      isWhole &= page.from() <= cursor && !page.skipsVerdictsFrom(cursor);
       cursor = Math.max(cursor, page.next());
       // Asking for the end adds an entry, so it is asked for once.
       end = waitNs == 0 && end == Long.MAX_VALUE ? end() : end;

@@ -85,7 +85,9 @@ final class VerdictRoutes {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
-    boolean hasSkipped = false;
+    String rule = call.parameter("rule");
+ long completeFrom = 0;
+ boolean hasSkipped = false;
     Page page;
     do {
       call.unreserve();
@@ -97,7 +99,8 @@ final class VerdictRoutes {
       if (page.next() < page.end()) {
         page = read(call, from, inOrder ? null : ahead, compact);
       }
-      hasSkipped |= from > 0 && page.skipsVerdictsFrom(from);
+      hasSkipped |= from > 0 && page.completeFrom(rule) > Math.max(from, completeFrom);
+      completeFrom = Math.max(completeFrom, page.completeFrom(rule));
       from = Math.max(from, page.next());
       ahead = Math.max(ahead, page.ahead());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
@@ -106,7 +109,6 @@ final class VerdictRoutes {
       endSeen = page.next();
       endSeenNs = System.nanoTime();
     }
-    String rule = call.parameter("rule");
     CompactPage verdicts =
         new CompactPage(
             page.batches().stream()
@@ -120,7 +122,8 @@ final class VerdictRoutes {
         .with("Slicewatch-Next", from)
         .with("Slicewatch-Ahead", ahead)
         .with("Slicewatch-End", Math.max(end, page.end()))
-        .with("Slicewatch-Skipped", hasSkipped);
+        .with("Slicewatch-Complete", completeFrom)
+ .with("Slicewatch-Skipped", hasSkipped);
   }
 
   /** Reads as much as fits in the memory that it reserves, and at least one batch. */

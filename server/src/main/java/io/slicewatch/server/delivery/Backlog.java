@@ -114,6 +114,10 @@ final class Backlog {
   private long cursor;
   private long bytes;
   private int listed;
+
+  /** No pile has more entries than this, which saves a storm from searching for the longest. */
+  private int longestPile;
+
   private boolean owesTest;
   private boolean lossesWereRefused;
   private boolean lossesWereBlamed;
@@ -140,12 +144,32 @@ final class Backlog {
   /** Adds a verdict from the page at {@link #cursor}, and decodes it only if it is kept. */
   void add(Subject subject, String rule, Supplier<Verdict> verdict) {
     List<Entry> entries = pile(new Queue(subject, null), rule, cursor).entries;
-    if (entries.isEmpty()
-        || (entries.size() < LISTED_FOR_A_RULE && listed < LISTED_IN_ALL && bytes < maxBytes)) {
+    if (entries.isEmpty() || (entries.size() < LISTED_FOR_A_RULE && makeRoom(entries))) {
       list(subject, verdict.get(), entries);
     } else {
       entries.getLast().count++;
     }
+  }
+
+  /** Tells whether a pile can have one more entry, if need be at the cost of a much longer one. */
+  private boolean makeRoom(List<Entry> wanting) {
+    while (listed >= LISTED_IN_ALL || bytes >= maxBytes) {
+      if (wanting.size() + 1 >= longestPile) {
+        return false;
+      }
+      Pile longest =
+          queues.values().stream()
+              .flatMap(piles -> piles.values().stream())
+              .max(Comparator.comparingInt(pile -> pile.entries.size()))
+              .orElseThrow();
+      longestPile = longest.entries.size();
+      if (wanting.size() + 1 < longestPile) {
+        Entry last = longest.entries.removeLast();
+        longest.entries.getLast().count += last.count;
+        forget(last, longest);
+      }
+    }
+    return true;
   }
 
   /** Adds a withdrawal, which is spelt out after its violation if that is still to be sent. */
@@ -162,6 +186,7 @@ final class Backlog {
     Entry entry = new Entry(verdict);
     entries.add(entry);
     listed++;
+ longestPile = Math.max(longestPile, entries.size());
     bytes += entry.verdict.length;
     if (subject == Subject.VIOLATIONS) {
       waitingViolations.put(entry.id, entry);
@@ -430,6 +455,7 @@ final class Backlog {
     for (Entry entry : pile.entries) {
       if (kept.entries.size() < 2 * LISTED_FOR_A_RULE) {
         kept.entries.add(entry);
+ longestPile = Math.max(longestPile, kept.entries.size());
       } else {
         kept.entries.getLast().count += entry.count;
         forget(entry, pile);

@@ -41,6 +41,10 @@ final class Courier implements Runnable {
   private @Nullable DeliveryProgress saved;
   private long settled;
   private long told;
+
+  /** The backlog knows of the verdicts that have expired before this cursor. */
+  private long expiredUpTo;
+
   private @Nullable String problem;
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
@@ -89,6 +93,7 @@ final class Courier implements Runnable {
     saved = destination.progress(log);
     settled = saved.cursor();
     told = Math.max(settled, saved.told());
+ expiredUpTo = 0;
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
@@ -129,13 +134,7 @@ final class Courier implements Runnable {
         break;
       }
       if (page.skipsVerdictsFrom(cursor)) {
-        long untold = Math.max(cursor, told);
-        if (page.skipsVerdictsFrom(untold)) {
-          String summary =
-              "the verdicts from cursor %d to %d left the log before they could be delivered"
-                  .formatted(untold, page.from());
-          backlog.lose(new Loss("expired", untold, page.from(), null, summary));
-        }
+        noteExpired(page, Math.max(cursor, Math.max(told, expiredUpTo)), backlog);
         backlog.reach(page.from());
         anyVerdict = true;
       }
@@ -147,6 +146,18 @@ final class Courier implements Runnable {
       more = page.next() < page.end() || !backlog.isDue(System.nanoTime());
     }
     return anyVerdict;
+  }
+
+  private void noteExpired(VerdictMessage.Page page, long untold, Backlog backlog) {
+    if (page.skipsVerdictsFrom(untold)) {
+      expiredUpTo = Math.max(page.from(), page.completeFrom(null));
+      String whose =
+          untold < page.expiredEnd() ? "" : " of " + String.join(", ", page.expiredEnds().keySet());
+      String summary =
+          "the verdicts%s from cursor %d to %d left the log before they could be delivered"
+              .formatted(whose, untold, expiredUpTo);
+      backlog.lose(new Loss("expired", untold, expiredUpTo, null, summary));
+    }
   }
 
   private void take(byte[] bytes, VerdictMessage.Page page, Backlog backlog, Receiver receiver) {

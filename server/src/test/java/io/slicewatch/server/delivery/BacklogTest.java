@@ -172,6 +172,19 @@ class BacklogTest {
     assertThat(losses).isEmpty();
   }
 
+  @Test
+  void stormsThatFillTheRoomGiveSomeUpForAnotherRuleAndAreStillCounted() {
+    for (int number : range(100, 5_100)) {
+      backlog.add(Subject.VIOLATIONS, "storm" + number % 10, () -> CourierTest.violation(number));
+    }
+    add(0, 5);
+
+    offer(1, _ -> true);
+
+    assertThat(spelt).hasSize(1000).containsAll(range(0, 5));
+    assertThat(counted).isEqualTo(5_005);
+  }
+
   private void add(int from, int to) {
     range(from, to)
         .forEach(

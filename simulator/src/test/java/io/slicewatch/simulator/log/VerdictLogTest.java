@@ -151,6 +151,66 @@ class VerdictLogTest {
   }
 
   @Test
+  void aStormMakesRoomWithItsOwnVerdictsAndTheOthersKeepTheirCursorsThroughFailovers() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    long quietFrom = 10_000_000;
+    long secondCursor = 0;
+    for (int round = 0; round < 40; round++) {
+      secondCursor = round == 1 ? ask(new FindEnd(), End.class).end() : secondCursor;
+      publish(shard, "quiet", quietFrom + round * 2_000L, 2_000);
+      publish(shard, "storm", round * 100_000L, 100_000);
+      awaitPublished();
+      rig.run(round == 15 ? 12_000 : 500);
+      if (round == 30) {
+        failOver();
+      }
+    }
+    rig.run(12_000);
+    failOver();
+    publish(twin, "quiet", quietFrom, 80_000);
+    awaitPublished();
+
+    List<Long> kept = inLogOrder();
+    assertThat(kept.stream().filter(id -> id >= quietFrom).toList())
+        .isEqualTo(LongStream.range(quietFrom, quietFrom + 80_000).boxed().toList());
+    assertThat(kept.stream().filter(id -> id < quietFrom).sorted().toList())
+        .isEqualTo(LongStream.range(4_080_000 - kept.size(), 4_000_000).boxed().toList());
+    assertThat(ask(new Query(), Summary.class).bytes()).isBetween(24L << 20, 34L << 20);
+    Page second = ask(Read.inOrder(secondCursor, 1, 0), Page.class);
+    assertThat(idsIn(second)).startsWith(quietFrom + 2_000);
+    assertThat(second.completeFrom("storm")).isGreaterThan(secondCursor);
+    assertThat(second.completeFrom("quiet")).isZero();
+
+    rig.world.runFor(RETENTION.plusSeconds(5));
+    assertThat(list()).isEmpty();
+  }
+
+  @Test
+  void aRuleThatWasSparedLosesItsOldestFirstWhenItStormsItself() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    publish(shard, "second", 0, 1);
+    for (int round = 1; round <= 30; round++) {
+      publish(shard, round <= 15 ? "first" : "second", round * 100_000L, 100_000);
+      awaitPublished();
+      rig.run(round == 15 ? 12_000 : 1_000);
+      if (round == 15) {
+        assertThat(idsIn(ask(Read.inOrder(0, 1, 0), Page.class))).containsExactly(0L);
+      }
+    }
+
+    List<Long> kept = list().stream().filter(id -> id == 0 || id >= 1_600_000).toList();
+    assertThat(kept).isEqualTo(LongStream.range(3_100_000 - kept.size(), 3_100_000).boxed().toList());
+  }
+
+  private void failOver() {
+    Host primary = rig.primary();
+    primary.losePower();
+    rig.run(2_000);
+    rig.boot(primary);
+    rig.run(1_000);
+  }
+
+  @Test
   void anotherRulesVerdictOvertakesAStorm() {
     publish(shard, "storm", 0, 500_000);
     publish(shard, "quiet", 500_000, 1);
@@ -176,7 +236,7 @@ class VerdictLogTest {
     awaitPublished();
     List<Long> ids = new ArrayList<>();
     long quiet = 300_000;
-    Page page = new Page(0, 0, 1, List.of(), List.of(), 0, 0);
+    Page page = new Page(0, 0, 1, List.of(), List.of(), 0, 0, Map.of());
     while (page.next() < page.end()) {
       if (quiet == 300_005) {
         rig.primary().losePower();
