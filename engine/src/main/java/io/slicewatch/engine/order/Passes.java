@@ -292,7 +292,10 @@ final class Passes {
       around = new EventBlock(window.size() + Math.min(window.size() / 2, MOST_WINDOW_EVENTS));
     }
     window.fill(around, 0, window.size());
-    long untilNs = lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
+    BitSet stopped = stoppedBy(cutNs, rules);
+    rules.andNot(stopped);
+    long untilNs = rules.isEmpty() ? stopNs : lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
+    rules.or(stopped);
     if (untilNs > cutNs) {
       apply(sink, rules, cutNs, untilNs);
     }
@@ -300,6 +303,17 @@ final class Passes {
     around.clear();
     window.clear();
     return untilNs;
+  }
+
+  /** Those of some rules that take no step after a cut, and so have no races. */
+  private BitSet stoppedBy(long cutNs, BitSet rules) {
+    BitSet stopped = new BitSet();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      if (program.rule(rule).untilNs() <= cutNs) {
+        stopped.set(rule);
+      }
+    }
+    return stopped;
   }
 
   /** Applies a window, or starts an instant, that no lookahead can be shown. */
@@ -314,7 +328,9 @@ final class Passes {
     }
     Lookahead lookahead = sink.lookahead();
     BitSet unsure = new BitSet();
-    for (int rule : lookahead == null ? new int[0] : rules.stream().toArray()) {
+    BitSet running = (BitSet) rules.clone();
+ running.andNot(stoppedBy(cutNs, rules));
+ for (int rule : lookahead == null ? new int[0] : running.stream().toArray()) {
       BitSet only = new BitSet();
       only.set(rule);
       boolean isExact = held.view(typesOf(only)).bounds(cutNs, untilNs).equals(Bounds.NONE);

@@ -170,7 +170,9 @@ final class MatchedBlock {
 
   private static boolean isLateNews(Route route, int event, EventBlock block) {
     return (block.flags(event) & EventBlock.LATE) != 0
-        && route.takesLateNews(block.timeNs(event), block.originalTimeNs(event));
+        && route.takesLateNews(block.timeNs(event), block.originalTimeNs(event))
+        && Route.earliestNs(route.rule().fromNs()) - block.originalTimeNs(event)
+            <= block.latestNs(event) - block.timeNs(event);
   }
 
   /** Works out all of an event's positions, for a range that ends inside its first key's. */

@@ -249,6 +249,10 @@ public final class RowEngine implements Engine {
     if (!verdicts.flush(program.rule(rule).name())) {
       return false;
     }
+    long untilNs = program.rule(rule).untilNs();
+    if (cutsNs[rule] < untilNs && untilNs <= timeNs && !races.isIdle()) {
+      races.forget(rule);
+    }
     cutsNs[rule] = timeNs;
     return true;
   }

@@ -54,7 +54,7 @@ final class Sharing {
   static Map<Route, Pair> pairs(EventType type) {
     List<Opening> openings = new ArrayList<>();
     for (Route route : type.routes()) {
-      Opening opening = opening(route);
+      Opening opening = isCurrent(route) ? opening(route) : null;
       if (opening != null) {
         openings.add(opening);
       }
@@ -80,7 +80,7 @@ final class Sharing {
     return Arrays.stream(route.lines(0))
         .filter(line -> line.isSimple() && line.target() >= 0)
         .findFirst()
-        .filter(_ -> isCurrent(route) && hasPlainRows(rule))
+        .filter(_ -> hasPlainRows(rule))
         .map(line -> new Opening(route, line.target()))
         .orElse(null);
   }

@@ -38,8 +38,7 @@ public final class Line {
   /** The line to try if this one's guard does not hold. */
   @Nullable Line next;
 
-  /** The index of the last field that the line reads, or -1. */
-  int lastField = -1;
+  
 
   private final Transition source;
   private final int state;
@@ -90,10 +89,7 @@ public final class Line {
             : null;
     source.forEachExpr(expr -> {
       readsVariables |= expr instanceof Expr.VariableRef;
-      if (expr instanceof Expr.FieldRef field) {
-        readsFields = true;
-        lastField = Math.max(lastField, event.indexOf(field.name()));
-      }
+      readsFields |= expr instanceof Expr.FieldRef;
     });
     readsVariables |= enteredTimer != null && enteredTimer.isComputed();
   }

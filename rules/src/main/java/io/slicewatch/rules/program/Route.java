@@ -29,7 +29,9 @@ public final class Route {
     READER
   }
 
-  private final RuleVersion rule;
+  private record Lines(Line[][] byState, @Nullable Line[] first) {}
+
+ private final RuleVersion rule;
   private final int trigger;
   private final EventType type;
   private final long fromNs;
@@ -39,12 +41,11 @@ public final class Route {
   private final int[] leadingFields;
   private final long openBits;
   private final Kind kind;
-  private final Line[][] linesByState;
-  private final @Nullable Line[] firstLines;
   private final long untilNs;
+  private volatile @Nullable Lines lines;
 
   Route(RuleVersion rule, int trigger, EventType type, long fromNs, long untilNs) {
-    Rule source = rule.rule();
+    Rule source = rule.written();
     Trigger named = source.triggers().get(trigger);
     this.rule = rule;
     this.trigger = trigger;
@@ -69,9 +70,22 @@ public final class Route {
     } else {
       this.kind = openBits == 0 ? Kind.POINT : openBits == -1 ? Kind.EVERYWHERE : Kind.RANGE;
     }
-    this.linesByState = compile(rule, named, type);
-    this.firstLines = new Line[linesByState.length];
-    Arrays.setAll(firstLines, state -> Line.chain(linesByState[state]));
+    }
+
+  private Lines compiled() {
+    Lines known = lines;
+    return known != null ? known : compileOnce();
+  }
+
+  private synchronized Lines compileOnce() {
+    Lines known = lines;
+    if (known == null) {
+      Line[][] byState = compile(rule, rule.written().triggers().get(trigger), type);
+      known = new Lines(byState, new Line[byState.length]);
+      Arrays.setAll(known.first, state -> Line.chain(byState[state]));
+      lines = known;
+    }
+    return known;
   }
 
   private static Line[][] compile(RuleVersion rule, Trigger trigger, EventType type) {
@@ -105,9 +119,9 @@ public final class Route {
   /** Returns how many fields there are up to the last that this binds or reads. */
   int usedFields() {
     int last = boundFields().max().orElse(-1);
-    for (Line[] lines : linesByState) {
-      for (Line line : lines) {
-        last = Math.max(last, line.lastField);
+    for (Rule text : rule.history.texts.values()) {
+      for (String field : VersionHistory.fieldsUsed(text, type.name())) {
+        last = Math.max(last, type.schema().indexOf(field));
       }
     }
     return last + 1;
@@ -216,7 +230,7 @@ public final class Route {
 
   /** The lines of a state that name the event, in order. The caller must not change the array. */
   public Line[] lines(int state) {
-    return linesByState[state];
+    return compiled().byState[state];
   }
 
   /** Compiles other lines for this route's events, as if a state had them. */
@@ -229,7 +243,7 @@ public final class Route {
 
   /** The first of each state's {@link #lines}, or null. The caller must not change the array. */
   public @Nullable Line[] firstLines() {
-    return firstLines;
+    return compiled().first;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.slicewatch.rules.program;
 
+import java.lang.ref.WeakReference;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
@@ -24,32 +27,34 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Edits of messages and limits make no new version. They, and the forgetting of a replaced
  * version's busy instances, are {@linkplain Splicer spliced} into its lines.
+ *
+ * <p>A program has every version that there has ever been, and a node has several programs. So the
+ * lines are made only when they are first asked for. Whatever goes through all of a program's
+ * versions or routes must not ask for those of a version that has stopped.
  */
 public final class RuleVersion {
   final VersionHistory history;
 
   private final int index;
   private final long key;
-  private final Rule rule;
+  private final Rule written;
   private final long fromNs;
   private final long drainFromNs;
   private final long untilNs;
   private final long nextEditNs;
+ private final long lastEditNs;
   private final Set<String> pastGapTypes;
   private final int[] levels;
   private final Layout layout;
-  private final Timer[] timers;
+  
   private final Variables variables;
   private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
 
-  private final NavigableMap<Long, Handover> handovers = new TreeMap<>();
+  private volatile @Nullable SplicedRule spliced;
 
-  /** The times of the edits that change lines. */
-  private final TreeSet<Long> editsNs;
-
-  /** This version before each of those. */
-  private final Map<Long, RuleVersion> beforeEdit = new ConcurrentHashMap<>();
+  /** This version before each edit that changes its lines, for as long as someone uses that. */
+  private final Map<Long, WeakReference<RuleVersion>> beforeEdit = new TreeMap<>();
 
   RuleVersion(VersionHistory history) {
     this(history, Long.MAX_VALUE);
@@ -64,34 +69,13 @@ public final class RuleVersion {
     this.drainFromNs = history.drainFromNs;
     this.untilNs = history.untilNs;
     this.nextEditNs = nextEditNs;
+ this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
-    NavigableMap<Long, Rule> texts =
-        history.texts.headMap(nextEditNs, nextEditNs == Long.MAX_VALUE);
-    Rule joined = Splicer.join(texts);
-    Rule last = texts.lastEntry().getValue();
-    NavigableMap<Long, VersionHistory> successors = history.successors.headMap(nextEditNs, false);
-    successors.forEach((timeNs, next) ->
-        Handover.add(
-            handovers,
-            timeNs,
-            last,
-            next.texts.firstEntry().getValue(),
-            !next.pastGapTypes.isEmpty()));
-    Rule widened =
-        handovers.values().stream().anyMatch(Handover::addsStates)
-            ? Lingering.addTo(
-                last, successors.firstEntry().getValue().texts.firstEntry().getValue())
-            : last;
-    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
-    this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());
-    if (!rule.equals(joined)) {
-      editsNs.addAll(successors.keySet());
-    }
-    this.levels = rule.levels();
-    this.layout = new Layout(written());
-    this.variables = new Variables(rule.variables());
-    this.timers = Timer.compile(rule);
-    this.latestRoutes = new Route[rule.triggers().size()];
+    this.written = history.texts.firstEntry().getValue();
+    this.levels = written.levels();
+    this.layout = new Layout(written);
+    this.variables = new Variables(written.variables());
+    this.latestRoutes = new Route[written.triggers().size()];
     for (VersionHistory.Connection each : history.connections) {
       latestRoutes[each.trigger] =
           new Route(this, each.trigger, each.type, each.fromNs, Math.min(each.untilNs, untilNs));
@@ -105,18 +89,39 @@ public final class RuleVersion {
    * on when it heard of an edit.
    */
   public RuleVersion asOf(long timeNs) {
-    if (editsNs.isEmpty()) {
+    if (timeNs >= lastEditNs) {
       return this;
     }
-    Long editNs = editsNs.higher(timeNs);
+    Long editNs = spliced().editsNs.higher(timeNs);
     return editNs == null || editNs == AppliedRules.PENDING
         ? this
-        : beforeEdit.computeIfAbsent(editNs, _ -> new RuleVersion(history, editNs));
+        : before(editNs);
+  }
+
+  private synchronized RuleVersion before(long editNs) {
+    WeakReference<RuleVersion> known = beforeEdit.get(editNs);
+    RuleVersion version = known == null ? null : known.get();
+    if (version == null) {
+      version = new RuleVersion(history, editNs);
+      beforeEdit.put(editNs, new WeakReference<>(version));
+    }
+    return version;
+  }
+
+  private SplicedRule spliced() {
+    SplicedRule known = spliced;
+    return known != null ? known : splice();
+  }
+
+  private synchronized SplicedRule splice() {
+    SplicedRule made = Objects.requireNonNullElseGet(spliced, () -> new SplicedRule(history, nextEditNs));
+    spliced = made;
+    return made;
   }
 
   /** Does what {@link Handover#lingers} does, for a step at a time. */
   public boolean lingers(long timeNs, String state, String event) {
-    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
+    Map.Entry<Long, Handover> handover = spliced().handovers.floorEntry(timeNs);
     return handover != null && handover.getValue().lingers(state, event);
   }
 
@@ -143,18 +148,17 @@ public final class RuleVersion {
   }
 
   public String name() {
-    return rule.name();
+    return written.name();
   }
 
   /** The version's first text, as it was written. */
   public Rule written() {
-    return history.texts.firstEntry().getValue();
+    return written;
   }
 
   /** The machine that runs, with every edit spliced in. */
   public Rule rule() {
-    return rule;
-  }
+    return spliced().rule; }
 
   public long fromNs() {
     return fromNs;
@@ -194,16 +198,16 @@ public final class RuleVersion {
 
   /** The names of the event types that the rule uses, once each. */
   public List<String> eventNames() {
-    return rule.triggers().stream().map(Trigger::event).distinct().toList();
+    return written.triggers().stream().map(Trigger::event).distinct().toList();
   }
 
   public int parameterCount() {
-    return rule.parameters().size();
+    return written.parameters().size();
   }
 
   /** The mask of all the parameters: bit i stands for parameter i as the rule lists them. */
   public int fullMask() {
-    return rule.fullMask();
+    return written.fullMask();
   }
 
   /** The masks of the levels, each inside the next. The caller must not change the array. */
@@ -222,7 +226,7 @@ public final class RuleVersion {
 
   /** This may rise once the version is replaced, to at most {@link #mostStates()}. */
   public int stateCount() {
-    return timers.length;
+    return timers().length;
   }
 
   /** The state of {@link #written()} whose lines a state has. */
@@ -235,12 +239,12 @@ public final class RuleVersion {
   }
 
   public String stateName(int state) {
-    return rule.states().get(state).name();
+    return rule().states().get(state).name();
   }
 
   /** A state's timer, which for a state with no {@code after} never fires. */
   public Timer timer(int state) {
-    return timers[state];
+    return timers()[state];
   }
 
   /** Every route that the version has had. A trigger has one at any one time. */
@@ -254,8 +258,7 @@ public final class RuleVersion {
   }
 
   Timer[] timers() {
-    return timers;
-  }
+    return spliced().timers; }
 
   @Override
   public String toString() {

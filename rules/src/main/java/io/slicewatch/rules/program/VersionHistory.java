@@ -75,6 +75,13 @@ final class VersionHistory {
     texts.put(timeNs, isOfFirstRelease ? FirstRelease.withStates(text) : text);
   }
 
+  /** The time of the last adjustment or successor, or the least time if there is none. */
+  long lastEditNs() {
+    return successors.isEmpty()
+        ? (texts.size() == 1 ? Long.MIN_VALUE : texts.lastKey())
+        : successors.lastKey();
+  }
+
   /** The triggers, which are the same in every text. */
   List<Trigger> triggers() {
     return texts.firstEntry().getValue().triggers();
@@ -110,8 +117,12 @@ final class VersionHistory {
 
   /** The names of an event's fields that the newest text binds or reads. */
   Set<String> fieldsUsed(String event) {
+    return fieldsUsed(texts.lastEntry().getValue(), event);
+  }
+
+  static Set<String> fieldsUsed(Rule text, String event) {
     Set<String> used = new HashSet<>();
-    for (State state : texts.lastEntry().getValue().states()) {
+    for (State state : text.states()) {
       for (Transition line : state.on()) {
         for (Trigger trigger : line.triggers()) {
           if (trigger.event().equals(event)) {

@@ -1,0 +1,49 @@
+package io.slicewatch.rules.program;
+
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.NavigableMap;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.Handover;
+
+/**
+ * A version's machine with its edits {@linkplain Splicer spliced in}. Each later edit of the rule
+ * adds lines to it, so it can be fifty times the size of the written text.
+ */
+final class SplicedRule {
+  final Rule rule;
+  final Timer[] timers;
+  final NavigableMap<Long, Handover> handovers = new TreeMap<>();
+
+  /** The times of the edits that change lines. */
+  final NavigableSet<Long> editsNs;
+
+  /** Splices in the edits before a time. */
+  SplicedRule(VersionHistory history, long nextEditNs) {
+    NavigableMap<Long, Rule> texts =
+        history.texts.headMap(nextEditNs, nextEditNs == Long.MAX_VALUE);
+    Rule joined = Splicer.join(texts);
+    Rule last = texts.lastEntry().getValue();
+    NavigableMap<Long, VersionHistory> successors = history.successors.headMap(nextEditNs, false);
+    successors.forEach((timeNs, next) ->
+        Handover.add(
+            handovers,
+            timeNs,
+            last,
+            next.texts.firstEntry().getValue(),
+            !next.pastGapTypes.isEmpty()));
+    Rule widened =
+        handovers.values().stream().anyMatch(Handover::addsStates)
+            ? Lingering.addTo(
+                last, successors.firstEntry().getValue().texts.firstEntry().getValue())
+            : last;
+    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
+    this.editsNs = new TreeSet<>(texts.tailMap(history.fromNs, false).keySet());
+    if (!rule.equals(joined)) {
+      editsNs.addAll(successors.keySet());
+    }
+    this.timers = Timer.compile(rule);
+  }
+}

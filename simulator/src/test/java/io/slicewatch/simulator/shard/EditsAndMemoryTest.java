@@ -1,0 +1,78 @@
+package io.slicewatch.simulator.shard;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import io.slicewatch.simulator.cluster.Shape;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterEach;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.Reply;
+
+/** Twenty rules are edited again and again, with events after each edit. */
+@Isolated
+class EditsAndMemoryTest {
+  private static final int NODES = 2;
+  private static final int RULES = 20;
+  private static final int EDITS = 30;
+  private static final String STEADY =
+      "event e(id: key) event pay(id: key) rule once per id { expect pay at most once }";
+
+  private final ShardRig rig =
+      new ShardRig(STEADY, new Shape(NODES, NODES, 1, 2, 1L << 30, Duration.ofSeconds(30)));
+  private final Application shop = rig.source("shop", "e", "pay");
+  private final List<WeakReference<Program>> programs = new ArrayList<>();
+
+  @AfterEach
+  void shutDown() {
+    rig.close();
+  }
+
+  @Test
+  void aNodeKeepsNoOldProgramAndOnlyTheTextOfAVersionThatHasStopped() {
+    shop.emit("pay", Map.of("id", "twice"));
+    long beforeBytes = heapAfterEdits(10);
+
+    long grownBytes = heapAfterEdits(EDITS) - beforeBytes;
+System.out.println(">> "+grownBytes / (NODES * RULES * EDITS));
+    assertThat(grownBytes / (NODES * RULES * EDITS)).isLessThan(12 << 10);
+    shop.emit("pay", Map.of("id", "twice"));
+    rig.run(3);
+    assertThat(rig.violated("once", "id")).containsExactly("twice");
+  }
+
+  private long heapAfterEdits(int count) {
+    for (int i = 0; i < count; i++) {
+      edit(programs.size());
+    }
+    rig.run(30);
+    System.gc();
+    assertThat(programs.stream().filter(program -> program.get() != null).count())
+        .as("programs on the heap")
+        .isLessThanOrEqualTo(2);
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private void edit(int number) {
+    String rule = "rule r%d per id { expect e at most 5 times in any " + (1000 + number) + "ms }\n";
+    String text = IntStream.range(0, RULES).mapToObj(rule::formatted).collect(joining());
+    assertThat(rig.operator.await(new Request.ApplyRules(Map.of("edited", text), false, false)))
+        .get()
+        .isInstanceOf(Reply.Applied.class);
+    rig.play(20, 1, i -> shop.emit("e", Map.of("id", number + "-" + i / 2)));
+    NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
+    programs.add(new WeakReference<>(agent.services().programs().latest(requireNonNull(agent.map()))));
+  }
+}
