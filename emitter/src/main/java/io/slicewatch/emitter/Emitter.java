@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
@@ -34,6 +35,7 @@ public final class Emitter implements AutoCloseable {
   private final Session session;
   private final Recorder recorder;
   private final boolean ownTimes;
+  private final AtomicBoolean isEnding = new AtomicBoolean();
 
   /** For each thread, since one must not use up the news of another's gap. */
   private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
@@ -151,14 +153,36 @@ public final class Emitter implements AutoCloseable {
   /**
    * Takes no more events, and waits for the cluster to answer for the rest and close the source. If
    * the wait ends first, that goes on in the background, or in whichever process adopts the spool.
+   *
+   * <p>For a bridge this says that nothing more is to come. See {@link #pause}.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(recorder.close(), limit);
+    return awaitDelivery(end(true), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return recorder.close().thenApply(judge());
+    return end(true).thenApply(judge());
+  }
+
+  /**
+   * Like {@link #close(Duration)}, but rules go on waiting for a bridge until another of its name
+   * takes over. A bridge does this by itself when its process ends. A later close changes nothing.
+   */
+  public Delivery pause(Duration limit) {
+    return awaitDelivery(end(false), limit);
+  }
+
+  /** Like {@link #pause}, with no limit. It completes on the thread that sends. */
+  public CompletableFuture<Delivery> pauseAsync() {
+    return end(false).thenApply(judge());
+  }
+
+  private CompletableFuture<Totals> end(boolean forGood) {
+    if (isEnding.compareAndSet(false, true) && forGood) {
+      session.expectNoSuccessor();
+    }
+    return recorder.close();
   }
 
   public EmitterStats stats() {

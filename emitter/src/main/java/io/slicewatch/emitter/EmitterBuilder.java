@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.SourceKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.SourcePlan.AtExit;
@@ -37,6 +38,8 @@ public final class EmitterBuilder {
   private int maxEventBytes = 16_000;
   private int knownDrops = 100_000;
   private boolean ownTimes;
+  private boolean isRecording;
+  private boolean mayRelayAnyType;
   private long ownErrorNs;
   private boolean sharedConnection;
   private boolean closeOnExit = true;
@@ -104,6 +107,24 @@ public final class EmitterBuilder {
     return this;
   }
 
+  /**
+   * Like {@link #ownTimes()}, for a program that plays a recording. Its times are exact, and it is
+   * no bridge: its events stop when it does, so rules do not wait for a successor.
+   */
+  public EmitterBuilder recordedTimes() {
+    isRecording = true;
+    return ownTimes(Duration.ZERO);
+  }
+
+  // With this, a bridge's first event of an undeclared type is not late, and so cannot follow a
+  // violation that it would have averted. It is off because every rule then waits for the bridge.
+  // Turn it on if the bridge cannot list its types. See journal/bridges.md.
+  /** Has rules wait for this bridge on every type, as they do for one that declares none. */
+  public EmitterBuilder mayRelayAnyType() {
+    mayRelayAnyType = true;
+    return this;
+  }
+
   // Saves a socket and a handshake for each source; the gain has not been measured. It is off
   // because one broken or slow connection then holds up all of them. Turn it on when a process
   // would run short of descriptors or ports. See journal/switches.md.
@@ -143,7 +164,7 @@ public final class EmitterBuilder {
     return this;
   }
 
-  /** Says whether it is closed at exit, after the application's own shutdown hooks. */
+  /** Says whether it is closed, or paused if a bridge, after the application's shutdown hooks. */
   public EmitterBuilder closeOnExit(boolean close) {
     closeOnExit = close;
     return this;
@@ -205,6 +226,7 @@ public final class EmitterBuilder {
         new SourcePlan(
             sender,
             source,
+            kind(),
             List.copyOf(types.values()),
             ownTimes,
             ownErrorNs,
@@ -217,6 +239,14 @@ public final class EmitterBuilder {
         plan.describe().encode().length <= MAX_DECLARATION_BYTES,
         "the declarations are over 1 MiB");
     return plan;
+  }
+
+  private SourceKind kind() {
+    if (!ownTimes || isRecording) {
+      require(!mayRelayAnyType, "mayRelayAnyType() goes with ownTimes()");
+      return SourceKind.PLAIN;
+    }
+    return mayRelayAnyType || types.isEmpty() ? SourceKind.BRIDGE_OF_ANY_TYPE : SourceKind.BRIDGE;
   }
 
   private static void require(boolean holds, String message) {

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes the sources that are still open when the JVM exits.
+ * Closes the sources that are still open when the JVM exits. For a bridge that is only a pause.
  *
  * <p>Losing an event behind a clean close could raise a false alert. So sources stay open until the
  * application's own shutdown hooks are done. Its other threads run until the JVM halts, and each is
@@ -83,7 +83,7 @@ final class ExitHook {
     if (plan != null) {
       emitter.recorder().onceClosed(new Successor(emitter, plan));
     }
-    return emitter.closeAsync();
+    return emitter.pauseAsync();
   }
 
   private static void awaitAll(Function<Emitter, CompletableFuture<?>> action, Duration limit) {

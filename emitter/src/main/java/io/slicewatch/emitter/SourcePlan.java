@@ -1,17 +1,18 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A source as it was described, from which each of its incarnations is made. */
 record SourcePlan(
     Sender sender,
     String name,
+    SourceKind kind,
     List<EventType> types,
     boolean ownTimes,
     long ownErrorNs,
@@ -32,22 +33,15 @@ record SourcePlan(
   }
 
   Emitter open() {
-    return open(null);
-  }
-
-  private Emitter open(@Nullable Session bridge) {
     SourceInfo info = describe();
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
-    Session session = sender.open(info, layout, sharesConnection, ownErrorNs);
-    if (bridge != null) {
-      session.accompany(bridge);
-    }
+    Session session = sender.open(info, kind, layout, sharesConnection, ownErrorNs);
     StrayEvents strays =
         new StrayEvents(
             sender.platform(),
             session,
             ownTimes,
-            type -> forStrays(type).open(ownTimes ? session : null));
+            type -> forStrays(type).open());
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
     Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
     if (atExit == AtExit.HOOK) {
@@ -74,6 +68,7 @@ record SourcePlan(
     return new SourcePlan(
         sender,
         name,
+        kind == SourceKind.PLAIN ? kind : SourceKind.BESIDE_BRIDGE,
         List.of(type),
         ownTimes,
         ownErrorNs,

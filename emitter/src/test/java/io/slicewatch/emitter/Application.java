@@ -32,6 +32,9 @@ final class Application {
   public static void main(String[] args) throws Exception {
     EmitterBuilder builder =
         Emitter.builder("app").declare(HOLD).connectWait(Duration.ofMinutes(1));
+    if (args[0].endsWith("bridge")) {
+      builder.ownTimes();
+    }
     Emitter emitter = args[0].equals("die") ? builder.start() : builder.connect();
     switch (args[0]) {
       case "die" -> {
@@ -39,6 +42,8 @@ final class Application {
         Runtime.getRuntime().halt(1);
       }
       case "exit" -> hold(emitter, "last").emit();
+      case "bridge" -> emitter.promise(1);
+      case "closed bridge" -> emitter.close();
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
       case "copies" -> {
         hold(emitter, "last").emit();

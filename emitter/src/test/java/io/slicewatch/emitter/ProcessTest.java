@@ -53,6 +53,15 @@ class ProcessTest {
   }
 
   @Test
+  void aBridgePausesAtExitUnlessItWasClosed() throws Exception {
+    assertThat(start("bridge").waitFor()).isZero();
+    assertThat(start("closed bridge").waitFor()).isZero();
+    assertThat(node.lane.sources())
+        .extracting(source -> source.ending)
+        .containsExactly(Ending.PAUSED, Ending.CLEAN);
+  }
+
+  @Test
   void anEventFromTheApplicationsOwnShutdownHookIsNotLost() throws Exception {
     assertThat(start("hook").waitFor()).isZero();
     assertThat(node.lane.only().texts()).containsExactly("from-hook 1");

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.emitter.EmitterBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
@@ -10,7 +11,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.world.EmitterHost;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +29,12 @@ class LaggingBridgeTest extends ClusterScenario {
   private static final EventType HOLD = EventType.named("hold").key("id");
   private static final EventType CAPTURE = EventType.named("capture").key("id");
 
+  private final EmitterBuilder builder = EmitterHost.small("bridge").ownTimes(Duration.ZERO).declare(HOLD);
+
   private Emitter startBridge() {
     Emitter bridge =
         new EmitterHost(world, world.addHost(100), cluster.endpoints())
-            .start(EmitterHost.small("bridge").ownTimes(Duration.ZERO).declare(HOLD));
+            .start(builder);
     assertThat(world.runUntil(bridge::isWatched, Duration.ofSeconds(10))).isTrue();
     return bridge;
   }
@@ -116,11 +118,28 @@ class LaggingBridgeTest extends ClusterScenario {
   }
 
   @Test
-  void aBridgeThatIsFurtherBehindThanTheSourceWaitIsNotSilent() {
+  void aBridgeWhoseClockIsAnHourBehindHoldsUpDeadlinesOnlyForTheSourceWait() {
+    builder.declare(CAPTURE);
+    Emitter bridge = startBridge();
+    connect("auth", "hold").emit("hold", Map.of("id", "a"));
+    for (int second = 0; second < 35; second++) {
+      long timeNs = bridge.clusterTimeNs() - Duration.ofHours(1).toNanos();
+      bridge.event(HOLD).at(timeNs).set("id", "late").emit();
+      bridge.promise(timeNs);
+      run(1000);
+    }
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(verdict -> verdict.suspect() && verdict.binding().containsValue("a"));
+  }
+
+  @Test
+  void aBridgeThatFallsFurtherBehindThanTheSourceWaitIsNotSilent() {
     Emitter bridge = startBridge();
     long heldNs = bridge.clusterTimeNs();
-    for (int second = 0; second < 40; second++) {
-      bridge.promise(bridge.clusterTimeNs() - 40_000_000_000L);
+    for (int second = 0; second < 80; second++) {
+      bridge.promise(heldNs);
+      heldNs += 500_000_000;
       run(1000);
     }
     bridge.event(HOLD).at(heldNs).set("id", "a").emit();
@@ -130,17 +149,19 @@ class LaggingBridgeTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).hasSize(1).allMatch(Verdict::isViolation);
   }
 
-  /** That rule has gone on, and an event has one place for all rules. */
-  @Test
-  @KnownBug("L28")
-  void noViolationIsReportedThoughAnotherRuleUsesOnlyTheUndeclaredType() {
+  /** The second rule uses only the undeclared type. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 1000, 3000})
+  void aBridgeThatMayRelayAnyTypeIsWaitedForOnAll(int pauseMs) {
+    builder.mayRelayAnyType();
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
     assertThat(
             new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))
         .get()
         .isInstanceOf(Reply.Applied.class);
     run(3000);
-    relayOne(0);
+    relayOne(pauseMs);
+    assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect);
     assertThat(subscriber.violations()).isEmpty();
   }
 }

@@ -73,7 +73,8 @@ public sealed interface Request {
 
   /**
    * Introduces a source, on each new connection. The answer is {@link Reply.Welcome} or {@link
-   * Reply.Rejected}, and the emitter sends nothing else for the source until then.
+   * Reply.Rejected}, or {@link Reply.Move} for a bridge that belongs in another lane. The emitter
+   * sends nothing else for the source until then.
    *
    * @param visit numbers the source's stays on lanes. A lane takes each for a source of its own
    * @param firstSequence the lowest sequence number that was never acknowledged, by this lane or by
@@ -89,6 +90,7 @@ public sealed interface Request {
       int visit,
       long firstSequence,
       long earliestNs,
+      SourceKind kind,
       boolean v2)
       implements Request {
     private static final int TYPE_V2 = 3;
@@ -101,7 +103,7 @@ public sealed interface Request {
         int visit,
         long firstSequence,
         long earliestNs) {
-      this(stampNs, handle, source, visit, firstSequence, earliestNs, false);
+      this(stampNs, handle, source, visit, firstSequence, earliestNs, SourceKind.PLAIN, false);
     }
 
     /** Returns the error bound that the lane must add to this source's times. */
@@ -113,7 +115,19 @@ public sealed interface Request {
     public byte[] encode() {
       FrameWriter out = new FrameWriter(v2 ? TYPE_V2 : TYPE).int64(stampNs).varint(handle);
       source.write(out);
-      return out.varint(visit).varint(firstSequence).varint(earliestNs).finish();
+      out.varint(visit).varint(firstSequence).varint(earliestNs);
+      return (kind == SourceKind.PLAIN ? out : out.choice(kind)).finish();
+    }
+
+    private static SourceKind readKind(FrameReader in) {
+      if (!in.hasMore()) {
+        return SourceKind.PLAIN;
+      }
+      SourceKind kind = in.choice(SourceKind.values());
+      if (kind == SourceKind.PLAIN) {
+        throw new WireException("a plain source states no kind");
+      }
+      return kind;
     }
   }
 
@@ -139,7 +153,11 @@ public sealed interface Request {
     /** Its process died, and another sent all of its spool. */
     ADOPTED,
     /** It is dead, and what it emitted after its last promise cannot be known: a gap. */
-    UNKNOWN_TAIL
+    UNKNOWN_TAIL,
+    /** It is a bridge that has sent all that it had, and a successor is to relay the rest. */
+    PAUSED,
+    /** The same, but what it took on after its last promise cannot be known: a gap. */
+    PAUSED_WITH_UNKNOWN_TAIL
   }
 
   /**
@@ -163,6 +181,7 @@ public sealed interface Request {
                   in.index(),
                   in.count(),
                   in.count(),
+                  Hello.readKind(in),
                   type == Hello.TYPE_V2);
           case AskTime.TYPE -> new AskTime(stampNs);
           case Time.TYPE -> Time.read(stampNs, in);

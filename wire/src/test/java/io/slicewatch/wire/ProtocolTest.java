@@ -34,6 +34,9 @@ class ProtocolTest {
           new Request.Time(-3, "c", 4, 5, 5, 0),
           new Request.Hello(
               2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 8, 6, 7),
+          new Request.Hello(
+              2, 3, new SourceInfo("b", 4, "h", 5, true, List.of()), 0, 6, 7, SourceKind.BRIDGE, false),
+          new Request.Close(1, 2, 3, Request.Ending.PAUSED),
           new Request.Close(1, 2, 3, Request.Ending.UNKNOWN_TAIL));
   private static final List<Reply> REPLIES =
       List.of(

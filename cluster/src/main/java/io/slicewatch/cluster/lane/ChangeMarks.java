@@ -91,7 +91,7 @@ final class ChangeMarks {
     used.values().removeIf(firstNs -> firstNs > beforeNs);
     boolean unsettled = frontier.commonNs() < beforeNs;
     for (Source source : committed.sources()) {
-      for (String type : source.ended() ? List.<String>of() : source.declarations.names) {
+      for (String type : source.ended() ? List.<String>of() : source.awaitedTypes()) {
         if (source.hasOpenGap()) {
           used.putIfAbsent(type, beforeNs);
         } else if (frontier.ofType(type) < beforeNs) {

@@ -106,7 +106,8 @@ final class Intake {
     }
     long endSequence = frame.firstSequence() + frame.count();
     if (endSequence > source.nextSequence) {
-      watch.heard(source);
+      long refusedBefore = source.refused;
+      long takenBefore = source.events;
       try {
         takeRecords(source, frame, bytes, nowNs, horizonNs, refusals);
       } catch (WireException malformed) {
@@ -114,6 +115,7 @@ final class Intake {
         refuseMalformed(source, endSequence, Math.max(nowNs, source.lastNs), refusals);
       }
       logUnsure(source);
+      watch.sent(source, source.refused > refusedBefore && source.events == takenBefore);
       watch.promised(source, source.impliedPromiseNs(), nowNs);
     }
     if (source.nextSequence >= endSequence) {

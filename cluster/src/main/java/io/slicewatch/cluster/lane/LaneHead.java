@@ -43,6 +43,7 @@ record LaneHead(
    *
    * @param first 0 before version 3
    * @param logged the types of its records, if it has declared others since
+   * @param allTypes see {@link Source#allTypes}
    */
   record StoredSource(
       int ref,
@@ -67,5 +68,7 @@ record LaneHead(
       long silentNs,
       long listing,
       @Nullable Long bookmark,
-      @Nullable List<EventSchema> logged) {}
+      @Nullable List<EventSchema> logged,
+      boolean paused,
+      @Nullable List<String> allTypes) {}
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
 final class LaneState implements RecordSink {
-  private static final int HEAD_VERSION = 4;
+  private static final int HEAD_VERSION = 5;
 
   /**
    * Sources that post and have ended are kept whole up to this weight. One weighs {@link
@@ -279,7 +279,7 @@ final class LaneState implements RecordSink {
 
   /** The time after which none of a source's events is late. */
   long floorNs(Source source) {
-    return frontier.ofAny(source.declarations.names);
+    return frontier.ofAny(source.awaitedTypes());
   }
 
   @Override
@@ -377,6 +377,8 @@ final class LaneState implements RecordSink {
       case Note.DelayOver _ -> delays.clear();
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
+      case Note.Paused paused -> source(paused.ref()).isPaused = paused.isPaused();
+      case Note.AwaitedOnAll all -> source(all.ref()).allTypes = all.types();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -479,7 +481,9 @@ final class LaneState implements RecordSink {
               s.silentNs,
               s.listing,
               s.bookmark,
-              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
+              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
+              s.isPaused,
+              s.allTypes));
     }
     return new LaneHead(
         HEAD_VERSION,
@@ -548,6 +552,8 @@ final class LaneState implements RecordSink {
       source.isBack = returned.contains(s.ref());
       source.listing = s.listing();
       source.bookmark = s.bookmark();
+      source.isPaused = s.paused();
+      source.allTypes = s.allTypes();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.taken = s.taken();

@@ -143,7 +143,7 @@ public record LaneStatus(
                 info.incarnation(),
                 info.host(),
                 info.pid(),
-                source.declarations.names,
+                source.awaitedTypes(),
                 state,
                 source.connections > 0,
                 source.promiseNs,

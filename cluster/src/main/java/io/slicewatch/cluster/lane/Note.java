@@ -34,7 +34,9 @@ sealed interface Note {
           Rehosted.class,
           Guessed.class,
           Claimed.class,
-          Returned.class);
+          Returned.class,
+          Paused.class,
+          AwaitedOnAll.class);
 
   /**
    * A source's first contact.
@@ -145,6 +147,12 @@ sealed interface Note {
 
   /** Whether a source whose gap is still open has been heard again, and so is awaited. */
   record Returned(int ref, boolean isBack) implements Note {}
+
+  /** Whether a bridge waits for a successor. See {@link Bridges}. */
+  record Paused(int ref, boolean isPaused) implements Note {}
+
+  /** An emitter is awaited on every event type, and these are all so far. */
+  record AwaitedOnAll(int ref, List<String> types) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -128,9 +128,15 @@ public record Post(
    * @param errorNs how wrong they may be, either way
    * @param promiseNs a time that all of its later events are later than, or {@link #ABSENT}
    * @param types those that it says it has, or null for all that are ever declared
+   * @param pauses whether it stops here, and leaves the rest to a successor. See {@link Bridges}
    */
   public record OwnTimes(
-      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types, boolean pauses) {
+    /** For a source that does not pause. */
+    public OwnTimes(long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      this(errorNs, promiseNs, closes, types, false);
+    }
+
     /** For a source that has just the types of its posts. */
     public OwnTimes(long errorNs, long promiseNs, boolean closes) {
       this(errorNs, promiseNs, closes, List.of());

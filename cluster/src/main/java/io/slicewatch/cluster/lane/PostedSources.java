@@ -35,13 +35,15 @@ final class PostedSources {
   private final SourceGaps gaps;
   private final Watch watch;
   private final Registry registry;
+  private final Bridges bridges;
   private final Map<String, Long> acceptedByType = new TreeMap<>();
 
-  PostedSources(Draft draft, Watch watch, Registry registry, SourceGaps gaps) {
+  PostedSources(Draft draft, Watch watch, Registry registry, SourceGaps gaps, Bridges bridges) {
     this.draft = draft;
     this.gaps = gaps;
     this.watch = watch;
     this.registry = registry;
+    this.bridges = bridges;
   }
 
   /** Finds the source that has a part's numbers, even if only its receipt is left. */
@@ -104,6 +106,9 @@ final class PostedSources {
     }
     if (isNew && hello.earliestNs() <= 1) {
       source.promiseNs = draft.state().floorNs(source);
+    }
+    if (post.relay() == null) {
+      bridges.succeed(source);
     }
     watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
     gaps.noteArrears(source);
@@ -184,7 +189,7 @@ final class PostedSources {
     draft.note(
         new Note.Wrote(
             source.ref(), nextSequence, taken, writer.refused().size(), lastNs, settledNs));
-    watch.heard(source);
+    watch.sent(source, taken == 0 && !writer.refused().isEmpty());
     for (int i = 0; types != null && i < types.taken.length; i++) {
       if (draft.state().firstUseNs().containsKey(types.names.get(i))) {
         acceptedByType.merge(types.names.get(i), types.taken[i], Long::sum);
@@ -192,15 +197,19 @@ final class PostedSources {
     }
   }
 
-  /** Takes the promise of a part with its own times, or closes its source. */
+  /** Takes the promise of a part with its own times, or closes or pauses its source. */
   void finish(Post.Part part, Source source, long nowNs) {
     Post.OwnTimes own = requireNonNull(part.ownTimes());
     if (own.closes()) {
-      long settledNs = Math.max(own.promiseNs(), nowNs + Protocol.MAX_AHEAD_NS);
       registry.close(source, Request.Ending.CLEAN);
       draft.note(new Note.Standing(source.ref(), Note.Phase.RETIRED, 0, nowNs));
-      draft.note(new Note.Wrote(source.ref(), source.nextSequence, 0, 0, source.lastNs, settledNs));
+      settle(source, own, nowNs);
       return;
+    } else if (own.pauses()) {
+      bridges.pause(source);
+      settle(source, own, nowNs);
+    } else if (own.promiseNs() > source.settledNs) {
+      bridges.endPause(source);
     }
     // Without a bound, an event that is lifted past the source's last one truly is that late.
     long promiseNs =
@@ -212,6 +221,12 @@ final class PostedSources {
     if (source.promiseNs > source.postedPromiseNs) {
       draft.note(new Note.Promised(source.ref(), source.promiseNs));
     }
+  }
+
+  /** Records the latest promise that a post which a close or a pause has overtaken may bring. */
+  private void settle(Source source, Post.OwnTimes own, long nowNs) {
+    long settledNs = Math.max(own.promiseNs(), nowNs + Protocol.MAX_AHEAD_NS);
+    draft.note(new Note.Wrote(source.ref(), source.nextSequence, 0, 0, source.lastNs, settledNs));
   }
 
   /** The events that posts have brought in this term, with every type that was lately posted. */

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -56,6 +58,7 @@ final class Primary implements ClientListener {
   private final SourceGaps gaps;
   private final Majority majority;
   private final Watch watch;
+  private final Bridges bridges;
   private final Registry registry;
   private final RuleFrontiers ruleFrontiers;
   private final Intake intake;
@@ -115,7 +118,8 @@ final class Primary implements ClientListener {
     }
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
-    registry = new Registry(draft, watch, gaps);
+    bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
+    registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new Intake(draft, watch, gaps, ruleFrontiers);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
@@ -128,7 +132,7 @@ final class Primary implements ClientListener {
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
-    postedSources = new PostedSources(draft, watch, registry, gaps);
+    postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
@@ -276,6 +280,16 @@ final class Primary implements ClientListener {
     return registry;
   }
 
+  /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
+  Reply.@Nullable Move redirect(Request.Hello hello) {
+    if (hello.kind() == SourceKind.PLAIN
+        || draft.state().find(hello.source(), hello.visit()) != null) {
+      return null;
+    }
+    int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();
+    return home == lane ? null : moveTo(home, hello.handle());
+  }
+
   long periodNs() {
     return watch.periodNs(map.sourceWaitNs());
   }
@@ -295,7 +309,11 @@ final class Primary implements ClientListener {
 
   /** A move to this very lane, which only brings the directory. */
   Reply.Move stay(int handle) {
-    return new Reply.Move(handle, lane, Directory.of(map, context.random(), ClockReading.NONE));
+    return moveTo(lane, handle);
+  }
+
+  private Reply.Move moveTo(int toLane, int handle) {
+    return new Reply.Move(handle, toLane, Directory.of(map, context.random(), ClockReading.NONE));
   }
 
   /**
@@ -390,6 +408,7 @@ final class Primary implements ClientListener {
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));
+        bridges.rulesChanged();
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());

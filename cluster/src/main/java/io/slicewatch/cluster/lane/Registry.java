@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -24,13 +25,14 @@ final class Registry {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
-
+  private final Bridges bridges;
   private final long termStartNs;
 
-  Registry(Draft draft, Watch watch, SourceGaps gaps) {
+  Registry(Draft draft, Watch watch, SourceGaps gaps, Bridges bridges) {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    this.bridges = bridges;
     this.termStartNs = draft.state().frontier().leastNs();
   }
 
@@ -78,6 +80,11 @@ final class Registry {
     long missingFromNs = (known == null ? termStartNs : known.promiseNs) + 1;
     Source source = open(hello, draft.state().nextRef(), nowNs);
     watch.heard(source);
+    source.kind = hello.kind();
+    if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
+      bridges.awaitOnAll(source);
+    }
+    succeedIfBridge(source);
     source.unstatedErrorNs = hello.unstatedErrorNs();
     if (!hello.v2() || hello.source().ownTimes()) {
       source.lifts = null;
@@ -103,11 +110,18 @@ final class Registry {
    * a source that has moved says the same to the lane that it left, and then closes.
    */
   void resumed(Source source, long nowNs) {
+    succeedIfBridge(source);
     if (source.missingFromNs != 0) {
       long untilNs = nowNs + Protocol.MAX_AHEAD_NS;
       gaps.stretch(
           source, source.declarations.names, source.missingFromNs, untilNs, Gap.Reason.VANISHED);
       source.missingFromNs = 0;
+    }
+  }
+
+  private void succeedIfBridge(Source source) {
+    if (source.kind.isBridge() && !source.isBackWithoutNews) {
+      bridges.succeed(source);
     }
   }
 
@@ -140,7 +154,9 @@ final class Registry {
               ref, hello.source().encode(), hello.visit(), first, first, earliestNs(hello, nowNs)));
       source = draft.state().source(ref);
       source.firstSeenNs = nowNs;
-      if (bringsNothingOld(hello)) {
+      if (bringsNothingOld(hello) && hello.kind().isBridge()) {
+        source.promiseNs = bridges.firstPromiseNs(source);
+      } else if (bringsNothingOld(hello)) {
         watch.promised(source, draft.state().floorNs(source), nowNs);
       } else if (ref >= 0) {
         brings(source, hello.earliestNs());
@@ -179,10 +195,17 @@ final class Registry {
       return;
     }
     // A spool that is found after a reboot knows nothing that its retirement did not cover.
-    if (ending == Request.Ending.UNKNOWN_TAIL && !source.isBackWithoutNews) {
-      gaps.closeUnknown(source, Note.Phase.CLOSED);
-    } else {
-      gaps.closeWhole(source);
+    switch (source.isBackWithoutNews ? Request.Ending.CLEAN : ending) {
+      case CLEAN, ADOPTED -> gaps.closeWhole(source);
+      case UNKNOWN_TAIL -> gaps.closeUnknown(source, Note.Phase.CLOSED);
+      case PAUSED -> bridges.pause(source);
+      case PAUSED_WITH_UNKNOWN_TAIL -> {
+        gaps.unknownTail(source);
+        bridges.pause(source);
+      }
+    }
+    if (source.ended()) {
+      bridges.endPause(source);
     }
   }
 
@@ -197,6 +220,7 @@ final class Registry {
       if (source.holdsFrontier && watch.silentForNs(source) < MIN_SILENCE_TO_RETIRE_NS) {
         alive.add(source.info.name());
       } else {
+        bridges.endPause(source);
         gaps.closeUnknown(source, Note.Phase.RETIRED);
         retired.add(source.info.name());
       }

@@ -127,6 +127,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   private void hello(Request.Hello hello, long nowNs) {
+    Reply.Move redirect = lane.redirect(hello);
+    if (redirect != null) {
+      client.send(redirect.encode());
+      return;
+    }
     Reply.Rejected rejected =
         sources.size() >= MAX_SOURCES
             ? new Reply.Rejected(

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.cluster.clock.ClusterClock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -105,6 +106,7 @@ final class Shedder {
 
   private boolean canMove(Source source) {
     return source.session != null
+        && source.kind == SourceKind.PLAIN
         && source.phase == Note.Phase.WATCHED
         && (source.visit == 0 || clock.nowNs() - source.greetedNs > SETTLING_NS);
   }

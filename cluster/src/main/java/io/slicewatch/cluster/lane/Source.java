@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.List;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class Source {
 
   /**
    * If the cluster stamps its posts, the tag that answered the last one. If it has its own times,
-   * the latest promise that it may have sent before it closed.
+   * the latest promise that it may have sent before it closed or paused.
    */
   long settledNs;
 
@@ -47,6 +49,12 @@ final class Source {
   /** See {@link Note.Returned}. */
   boolean isBack;
 
+  /** Whether it is a bridge that waits for a successor. */
+  boolean isPaused;
+
+  /** If it is an emitter that is awaited on every event type, all that there are so far. */
+  @Nullable List<String> allTypes;
+
   // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
   // them.
   long promiseNs;
@@ -56,6 +64,12 @@ final class Source {
   boolean holdsFrontier;
   boolean awaitsReconnect;
   int connections;
+
+  /** What its emitter's last hello said. */
+  SourceKind kind = SourceKind.PLAIN;
+
+  /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */
+  long activeAtNs = Long.MIN_VALUE / 2;
 
   /**
    * If it has its own times, the promise that it must better to show life. See {@link
@@ -145,6 +159,11 @@ final class Source {
 
   int ref() {
     return ref;
+  }
+
+  /** The event types that rules wait for it on, and that its silence is a gap for. */
+  List<String> awaitedTypes() {
+    return allTypes == null ? declarations.names : allTypes;
   }
 
   /** What its last record says of the later ones. Their times are no earlier, but may be wrong. */

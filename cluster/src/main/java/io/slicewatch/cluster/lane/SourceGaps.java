@@ -91,7 +91,7 @@ final class SourceGaps {
     boolean isNew = source.ref() >= 0 || source.firstSeenNs >= clock.guess().atNs();
     if (isNew && earliestNs <= untilNs) {
       long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
-      stretch(source.info.name(), source.declarations.names, fromNs, untilNs, Gap.Reason.CLOCK);
+      stretch(source.info.name(), source.awaitedTypes(), fromNs, untilNs, Gap.Reason.CLOCK);
     }
   }
 
@@ -101,7 +101,7 @@ final class SourceGaps {
   }
 
   private void open(Source source, long fromNs) {
-    List<String> types = source.declarations.names;
+    List<String> types = source.awaitedTypes();
     Gap gap = isOneOfMany() ? sharedGap(source, fromNs) : open(source.info.name(), types, fromNs);
     draft.note(new Note.Standing(source.ref(), Note.Phase.SILENT, gap.id(), fromNs));
     join(source);
@@ -144,7 +144,7 @@ final class SourceGaps {
 
   /** It starts at the frontier, which the sources that are yet to join it have been holding. */
   private Gap sharedGap(Source source, long fromNs) {
-    List<String> types = source.declarations.names;
+    List<String> types = source.awaitedTypes();
     Gap gap = sharedByTypes.get(types);
     if (gap == null || gap.fromNs() > fromNs || !sourcesByOpenGap.containsKey(gap.id())) {
       gap = open(Gap.SEVERAL_SOURCES, types, Math.min(fromNs, draft.state().floorNs(source) + 1));
@@ -260,12 +260,32 @@ final class SourceGaps {
     end(source, Note.Phase.CLOSED);
   }
 
+  /** Ends a paused bridge. If it has an open gap, that goes to its successor, which has none. */
+  void handOver(Source paused, Source successor, Note.Phase phase) {
+    if (paused.hasOpenGap()) {
+      draft.note(new Note.Standing(successor.ref(), paused.phase, paused.gapId, paused.sinceNs));
+      join(successor);
+      var _ = leave(paused);
+      if (!Set.copyOf(paused.awaitedTypes()).containsAll(successor.awaitedTypes())) {
+        widen(successor);
+      }
+      noteReturn(successor);
+    }
+    end(paused, phase);
+  }
+
+  /** Records that a source may have emitted anything between its last promise and now. */
+  void unknownTail(Source source) {
+    long untilNs = Math.max(clock.nowNs(), commonNs());
+    stretch(source, source.awaitedTypes(), source.promiseNs + 1, untilNs, Gap.Reason.DIED);
+  }
+
   /** Ends a source that may have emitted anything between its last promise and now. */
   void closeUnknown(Source source, Note.Phase phase) {
     long untilNs = Math.max(clock.nowNs(), commonNs());
-    List<String> types = source.declarations.names;
+    List<String> types = source.awaitedTypes();
     if (!source.hasOpenGap()) {
-      stretch(source, types, source.promiseNs + 1, untilNs, Gap.Reason.DIED);
+      unknownTail(source);
     } else if (leave(source)) {
       pool.forgetSilencesIn(source.gapId);
       endedSilences.add(source.gapId);
@@ -322,7 +342,7 @@ final class SourceGaps {
         .forEach((id, sources) -> {
           if (sources.stream().anyMatch(source -> source.phase != Note.Phase.DISMISSED)) {
             Set<String> types = new TreeSet<>();
-            sources.forEach(source -> types.addAll(source.declarations.names));
+            sources.forEach(source -> types.addAll(source.awaitedTypes()));
             long fromNs = sources.stream().mapToLong(source -> source.sinceNs).min().orElseThrow();
             String name =
                 sources.size() == 1 ? sources.iterator().next().info.name() : Gap.SEVERAL_SOURCES;

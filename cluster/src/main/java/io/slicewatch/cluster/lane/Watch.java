@@ -1,8 +1,9 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.List;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.wire.Protocol;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,6 +12,7 @@ import java.util.TreeMap;
  *
  * <p>Sources that keep up share one common frontier, so that shards sort once for all rules. A
  * source that falls behind the others is overdue, and holds back only the types that it declared.
+ * One that stays behind what has been judged, as with a wrong clock, counts as silent.
  *
  * <p>Silence is measured on a clock of its own, which runs only while the lane commits and hears a
  * {@link Majority}. A pause, an outage or a split of the cluster therefore counts against no
@@ -54,6 +56,7 @@ final class Watch {
   private long listenedNs;
   private long lastCommitNs;
   private long frozenUntilNs;
+  private long lastSourceWaitNs;
   private long reconnectingUntilNs;
 
   Watch(LaneState state, SourceGaps gaps, ClusterClock clock, Majority majority, boolean newLane) {
@@ -98,8 +101,33 @@ final class Watch {
       reconnectingUntilNs = Math.max(reconnectingUntilNs, clock.nowNs() + RECONNECTING_NS);
     }
     source.heardAtNs = listenedNs;
+    source.activeAtNs = listenedNs;
     source.holdsFrontier = !source.ended();
     gaps.noteReturn(source);
+  }
+
+  /** The source has sent new records, which is a sign of life unless all of them were refused. */
+  void sent(Source source, boolean allRefused) {
+    reached(source, allRefused ? 0 : Long.MAX_VALUE);
+  }
+
+  /**
+   * Takes a sign of life that shows a source to have got as far as this time. From a source with
+   * its own times it counts only if that time is still to be judged, or will be once the source's
+   * usual lag has passed. Otherwise a clock that is an hour behind would stop the rules for an
+   * hour.
+   *
+   * <p>The frontier has left every silent source behind. So one of those is awaited again if it is
+   * back after a real silence, or is near enough to catch up within the wait.
+   */
+  private void reached(Source source, long timeNs) {
+    boolean mayBeBehind = source.info.ownTimes() && timeNs < state.frontier().commonNs();
+    long behindNs = mayBeBehind ? state.floorNs(source) - source.usualLagNs - timeNs : 0;
+    boolean wasQuiet = listenedNs - source.activeAtNs > lastSourceWaitNs;
+    source.activeAtNs = listenedNs;
+    if (behindNs <= 0 || (!source.holdsFrontier && (wasQuiet || behindNs < lastSourceWaitNs))) {
+      heard(source);
+    }
   }
 
   /** Takes a promise. One that is stuck in the past is as good as silence. */
@@ -107,7 +135,7 @@ final class Watch {
     if (promiseNs > source.promiseNs) {
       source.promiseNs =
           Math.max(source.promiseNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
-      heard(source);
+      reached(source, source.promiseNs);
     }
   }
 
@@ -120,7 +148,7 @@ final class Watch {
   void stated(Source source, long promiseNs) {
     if (promiseNs > source.statedNs) {
       source.statedNs = promiseNs;
-      heard(source);
+      reached(source, promiseNs);
     } else if (promiseNs > 0
         && promiseNs < source.statedNs - Protocol.MAX_ERROR_NS
         && source.promiseNs > source.promiseAtFallNs) {
@@ -171,13 +199,15 @@ final class Watch {
    * @param horizonNs the latest time that the lane admits at present
    */
   LaneFrontier advance(long sourceWaitNs, long horizonNs) {
+    lastSourceWaitNs = sourceWaitNs;
     LaneFrontier before = state.frontier();
     if (waitsForNewcomers()) {
       return before;
     }
     long commonNs = Math.min(clock.confirmedNs() - NEWCOMER_SLACK_NS, majority.heardNs());
     long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
-    Map<Declarations, Long> overdue = new HashMap<>();
+    // Most sources share their list of types, which may be long.
+    IdentityHashMap<List<String>, Long> overdue = new IdentityHashMap<>();
     for (Source source : state.sources()) {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
         continue;
@@ -186,7 +216,7 @@ final class Watch {
           && (source.promiseNs >= overdueNs || isHeldBack(source))) {
         commonNs = Math.min(commonNs, source.promiseNs);
       } else {
-        overdue.merge(source.declarations, source.promiseNs, Math::min);
+        overdue.merge(source.awaitedTypes(), source.promiseNs, Math::min);
       }
     }
     commonNs = Math.max(commonNs, before.commonNs());
@@ -211,10 +241,10 @@ final class Watch {
   }
 
   private static Map<String, Long> lagging(
-      Map<Declarations, Long> overdue, LaneFrontier before, long commonNs) {
+      IdentityHashMap<List<String>, Long> overdue, LaneFrontier before, long commonNs) {
     Map<String, Long> lagging = new TreeMap<>();
-    overdue.forEach((declarations, promiseNs) -> {
-      for (String type : declarations.names) {
+    overdue.forEach((types, promiseNs) -> {
+      for (String type : types) {
         long frontierNs = Math.max(promiseNs, before.ofType(type));
         if (frontierNs < commonNs) {
           lagging.merge(type, frontierNs, Math::min);

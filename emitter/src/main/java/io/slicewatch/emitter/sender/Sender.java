@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
@@ -69,8 +70,9 @@ public final class Sender {
    * @param ownErrorNs the error bound of its times, if it has its own
    */
   public Session open(
-      SourceInfo source, SpoolLayout layout, boolean sharesConnection, long ownErrorNs) {
+      SourceInfo source, SourceKind kind, SpoolLayout layout, boolean sharesConnection, long ownErrorNs) {
     Spool spool = Spool.create(platform, layout, source, seeds);
+    spool.setKind(kind);
     spool.setOwnError(ownErrorNs);
     if (time.isKnown() && !source.ownTimes()) {
       spool.startAt(time.earliestNs());
@@ -221,12 +223,6 @@ public final class Sender {
       List<Reply.LaneAddress> older =
           open.stream().filter(l -> l.id() < session.rejectedBy()).toList();
       open = older.isEmpty() ? open : older;
-      Session companion = session.takeCompanion();
-      if (companion != null && sessions.contains(companion)) {
-        List<Reply.LaneAddress> same =
-            open.stream().filter(l -> l.id() == companion.spool().lane()).toList();
-        open = same.isEmpty() ? open : same;
-      }
       spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
     }
     session.connect();

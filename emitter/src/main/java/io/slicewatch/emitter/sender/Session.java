@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -50,7 +51,6 @@ public final class Session extends Party {
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
   private volatile BooleanSupplier givesWay = () -> false;
-  private volatile @Nullable Session companion;
 
   private @Nullable OtherVisit other;
   private long malformedNotices;
@@ -136,16 +136,11 @@ public final class Session extends Party {
     givesWay = condition;
   }
 
-  /** Has a source that is yet to start try another's lane first. */
-  public void accompany(Session first) {
-    companion = first;
-  }
-
-  /** Returns that other source, only once. */
-  @Nullable Session takeCompanion() {
-    Session first = companion;
-    companion = null;
-    return first;
+  /** Makes the end of a bridge final. Without this it only pauses. */
+  public void expectNoSuccessor() {
+    if (!ended.isDone()) {
+      spool.closeForGood();
+    }
   }
 
   /** Completes when everything emitted before this call is acknowledged. */
@@ -388,7 +383,10 @@ public final class Session extends Party {
   }
 
   private Request.Ending ending() {
-    if (lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump) {
+    boolean isUnknown = lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump;
+    if (spool.endsInPause()) {
+      return isUnknown ? Request.Ending.PAUSED_WITH_UNKNOWN_TAIL : Request.Ending.PAUSED;
+    } else if (isUnknown) {
       return Request.Ending.UNKNOWN_TAIL;
     }
     return ring == null ? Request.Ending.ADOPTED : Request.Ending.CLEAN;
@@ -454,6 +452,8 @@ public final class Session extends Party {
       onBackpressure(backpressure);
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
+    } else if (reply instanceof Reply.Move move && state == State.GREETING) {
+      onRedirect(move.lane());
     } else if (reply instanceof Reply.Refused refused) {
       malformedNotices += refused.reason() == DropReason.MALFORMED ? 1 : 0;
       warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
@@ -476,6 +476,16 @@ public final class Session extends Party {
     if (other == null && !wantsToClose && lane != spool.lane() && lane <= Visits.MAX_LANE) {
       spool.setVisits(spool.visits().approaching(lane));
       visitOtherLane(true);
+    }
+  }
+
+  /** The lane that it tried has not opened this bridge, and names the one that will. */
+  private void onRedirect(int lane) {
+    if (spool.kind() != SourceKind.PLAIN && lane != spool.lane() && lane <= Visits.MAX_LANE) {
+      disconnect();
+      spool.bind(sender.clusterId(), lane);
+      connect();
+      progressed();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.spool;
 
+import io.slicewatch.wire.SourceKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.wire.EventSchema;
@@ -50,8 +51,11 @@ public final class Spool {
   private static final int EARLIEST = 56;
   private static final int OWN_ERROR = 64;
   private static final int ANCHOR = 72;
+  private static final int KIND = 80;
+  private static final int CLOSED_FOR_GOOD = 88;
   private static final int CONSTANTS = 256;
   private static final int SIZES_BYTES = 24;
+  private static final List<SourceKind> KINDS = List.of(SourceKind.values());
   private static final byte[] ZEROS = new byte[SpoolLayout.MIN_CHUNK_BYTES];
 
   final ByteBuffer buffer;
@@ -248,6 +252,26 @@ public final class Spool {
 
   public void setOwnError(long errorNs) {
     Words.publishLong(buffer, OWN_ERROR, errorNs);
+  }
+
+  /** Returns the kind of source. Spools of earlier releases have zeros there, and are plain. */
+  public SourceKind kind() {
+    long kind = Words.getLong(buffer, KIND);
+    return kind >= 0 && kind < KINDS.size() ? KINDS.get((int) kind) : SourceKind.PLAIN;
+  }
+
+  public void setKind(SourceKind kind) {
+    Words.publishLong(buffer, KIND, KINDS.indexOf(kind));
+  }
+
+  /** Returns whether the source's end is only a pause, whichever process brings it about. */
+  public boolean endsInPause() {
+    return kind().isBridge() && Words.getLong(buffer, CLOSED_FOR_GOOD) == 0;
+  }
+
+  /** Records that the application has closed the source, so that no successor is waited for. */
+  public void closeForGood() {
+    Words.publishLong(buffer, CLOSED_FOR_GOOD, 1);
   }
 
   /** Records that no event of the source will be earlier than this. */

@@ -62,8 +62,12 @@ record PostOptions(
     require(
         numbered == (incarnation != null) && (!numbered || source != null),
         "sequence goes with source and incarnation, which is any text that is new each time that the numbering starts again");
-    long promiseNs = Objects.requireNonNullElse(Words.timeOf(call, "promise"), Post.ABSENT);
-    boolean closes = flag(call, "close");
+    String close = Objects.requireNonNullElse(call.parameter("close"), "false");
+    require(close.matches("true|false|pause"), "close must be true, false or pause");
+    boolean closes = close.equals("true");
+    boolean pauses = close.equals("pause");
+    long promiseNs =
+        Objects.requireNonNullElse(Words.timeOf(call, "promise"), pauses ? 0 : Post.ABSENT);
     boolean ownTimes = closes || promiseNs != Post.ABSENT;
     // With on_arrival nothing waits for the post, and no delay makes a gap. It is off because a
     // delay could then make a false violation. Use it when the events really do happen as the
@@ -85,7 +89,7 @@ record PostOptions(
         incarnation,
         call.number("sequence", 0, Long.MAX_VALUE / 2),
         numbered ? null : key,
-        ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed) : null,
+        ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed, pauses) : null,
         onArrival,
         listed);
   }

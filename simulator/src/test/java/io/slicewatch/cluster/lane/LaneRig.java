@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.SourceKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -317,7 +318,7 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, v2).encode());
+      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2).encode());
       return opened;
     }
 

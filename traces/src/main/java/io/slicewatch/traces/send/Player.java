@@ -85,7 +85,7 @@ public final class Player {
       EmitterBuilder builder = builders.apply(recording.sources.name(source));
       builder
           .declare(types)
-          .ownTimes(Duration.ZERO)
+          .recordedTimes()
           .maxEventBytes(Math.max(64, recording.maxEventBytes()));
       if (typesBySource.size() > MAX_OWN_CONNECTIONS) {
         builder.sharedConnection();

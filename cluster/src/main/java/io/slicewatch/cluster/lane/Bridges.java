@@ -1,0 +1,104 @@
+package io.slicewatch.cluster.lane;
+
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps rules waiting from one process of a bridge to the next.
+ *
+ * <p>A bridge relays events from elsewhere, which go on while it is down. So unless it closes for
+ * good it <em>pauses</em>: all that it sent is in the log, but its source stays open, and is waited
+ * for like any that has gone quiet. Its <em>successor</em> is the next bridge of its name to be
+ * heard, which {@link HomeLanes} brings to this lane. That takes over the wait, and the gap if the
+ * pause has become one, so to the shards it looks as if the first source had returned.
+ */
+final class Bridges {
+  private final Draft draft;
+  private final SourceGaps gaps;
+  private final Supplier<Set<String>> declaredTypes;
+  private final Map<String, List<Source>> pausedByName = new HashMap<>();
+
+  Bridges(Draft draft, SourceGaps gaps, Supplier<Set<String>> declaredTypes) {
+    this.draft = draft;
+    this.gaps = gaps;
+    this.declaredTypes = declaredTypes;
+    draft.state().sources().stream().filter(source -> source.isPaused).forEach(this::remember);
+  }
+
+  void pause(Source bridge) {
+    if (!bridge.isPaused) {
+      draft.note(new Note.Paused(bridge.ref(), true));
+      remember(bridge);
+    }
+  }
+
+  /** The source has gone on by itself or is about to end, and needs no successor. */
+  void endPause(Source source) {
+    if (source.isPaused) {
+      draft.note(new Note.Paused(source.ref(), false));
+      pausedByName.computeIfPresent(
+          source.info.name(), (_, all) -> all.remove(source) && all.isEmpty() ? null : all);
+    }
+  }
+
+  private void remember(Source paused) {
+    pausedByName.computeIfAbsent(paused.info.name(), _ -> new ArrayList<>()).add(paused);
+  }
+
+  /** Ends the paused bridges of this one's name. Call it before taking what this one has sent. */
+  void succeed(Source successor) {
+    List<Source> paused = pausedByName.get(successor.info.name());
+    if (paused != null && !successor.isPaused && successor.holdsFrontier) {
+      List.copyOf(paused).forEach(predecessor -> handOver(predecessor, successor));
+    }
+  }
+
+  private void handOver(Source predecessor, Source successor) {
+    endPause(predecessor);
+    // The numbers of a source that posts are kept, so that a late retry is still known as one.
+    Note.Phase phase = predecessor.ref() < 0 ? Note.Phase.RETIRED : Note.Phase.CLOSED;
+    boolean isNew = successor.nextSequence == successor.firstSequence && !successor.hasOpenGap();
+    if (isNew) {
+      successor.promiseNs = Math.min(successor.promiseNs, predecessor.promiseNs);
+      gaps.noteArrears(successor);
+    }
+    if (isNew || !predecessor.hasOpenGap()) {
+      gaps.handOver(predecessor, successor, phase);
+    } else {
+      // What the successor has had refused was not put down to this gap, which may have held it.
+      gaps.closeUnknown(predecessor, phase);
+    }
+  }
+
+  /**
+   * The promise that is taken for granted of a new bridge that has made none. It may be about to
+   * relay the backlog of an open source of its name, whose pause is still on its way.
+   */
+  long firstPromiseNs(Source bridge) {
+    return draft.state().sources().stream()
+        .filter(other -> other.phase == Note.Phase.WATCHED || other.phase == Note.Phase.SILENT)
+        .filter(other -> !other.equals(bridge) && other.info.name().equals(bridge.info.name()))
+        .mapToLong(other -> other.promiseNs)
+        .reduce(draft.state().floorNs(bridge), Math::min);
+  }
+
+  /** Waits for an emitter on every type that the rules declare, now or later. */
+  void awaitOnAll(Source bridge) {
+    Set<String> types = new TreeSet<>(bridge.awaitedTypes());
+    if (!bridge.ended() && (types.addAll(declaredTypes.get()) || bridge.allTypes == null)) {
+      draft.note(new Note.AwaitedOnAll(bridge.ref(), List.copyOf(types)));
+      gaps.widen(bridge);
+    }
+  }
+
+  void rulesChanged() {
+    draft.state().sources().stream()
+        .filter(source -> source.allTypes != null)
+        .forEach(this::awaitOnAll);
+  }
+}

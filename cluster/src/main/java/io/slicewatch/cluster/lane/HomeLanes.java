@@ -1,0 +1,23 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import java.util.List;
+
+/**
+ * Chooses a lane by a name's hash, for posts and bridges. The choice must never change, so it is
+ * among the lanes that the cluster began with.
+ */
+final class HomeLanes {
+  private HomeLanes() {}
+
+  static List<LogChain> all(ClusterMap map) {
+    List<LogChain> lanes = map.lanes();
+    return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
+  }
+
+  static LogChain of(ClusterMap map, long hash) {
+    List<LogChain> lanes = all(map);
+    return lanes.get(Math.floorMod(hash, lanes.size()));
+  }
+}

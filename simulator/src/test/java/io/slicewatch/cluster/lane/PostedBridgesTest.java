@@ -1,0 +1,164 @@
+package io.slicewatch.cluster.lane;
+
+import static io.slicewatch.cluster.lane.LaneRig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bridges that post: their pauses, and their promises when those are far behind. */
+class PostedBridgesTest {
+  private static final RuleSet RULES = RuleSet.compile("event ship(id: key)");
+  private static final long HOUR_NS = 3_600_000 * MS;
+
+  private final LaneRig rig = new LaneRig();
+  private final Bridge first = new Bridge(1);
+  private final Bridge second = new Bridge(2);
+
+  @Test
+  void aPauseIsWaitedForThroughAFailoverUntilASuccessorComes() {
+    long pausedNs = rig.nowNs();
+    first.promise(pausedNs);
+    first.pause();
+    rig.failOver(100);
+    rig.run(5000);
+    second.ship("backlog", pausedNs + 1000 * MS);
+    second.keepUp(35_000, 0);
+
+    assertThat(rig.transcript).containsExactly("backlog");
+    assertThat(lagMs()).isLessThan(1000);
+  }
+
+  @Test
+  void postsThatThePauseOvertookNeitherEndItNorOpenTheSourceAgain() {
+    first.promise(rig.nowNs());
+    long overtakenNs = rig.nowNs();
+    first.pause();
+    first.promise(overtakenNs);
+    second.keepUp(1000, 0);
+    first.promise(overtakenNs);
+    first.pause();
+    second.keepUp(35_000, 0);
+
+    assertThat(rig.notices).isEmpty();
+    assertThat(lagMs()).isLessThan(1000);
+  }
+
+  @Test
+  void aBridgeThatGoesOnAfterItsPauseIsNotEndedByAnother() {
+    first.promise(rig.nowNs());
+    first.pause();
+    first.keepUp(3000, 0);
+    second.keepUp(5000, 0);
+
+    assertThat(lagMs()).isGreaterThan(5000);
+  }
+
+  @Test
+  void aPausedBridgeCanBeRetired() {
+    first.promise(rig.nowNs());
+    first.pause();
+    rig.run(3000);
+    assertRetires();
+    second.keepUp(2000, 0);
+
+    assertThat(rig.transcript).containsExactly("Stretch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatIsAnHourBehindCountsAsSilenceUntilItIsPutRight(boolean sendsEvents) {
+    for (int ms = 0; ms < 100_000; ms += 200) {
+      if (sendsEvents) {
+        first.ship("late", rig.nowNs() - HOUR_NS);
+      } else {
+        first.promise(rig.nowNs() - HOUR_NS);
+      }
+      assertThat(lagMs()).isLessThan(ms < 31_000 ? 32_000 : 1000);
+    }
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+
+    first.keepUp(5000, 2000 * MS);
+    assertThat(rig.notices).hasSize(2).last().isInstanceOf(GapNotice.Ended.class);
+  }
+
+  @Test
+  void aClockThatStepsAnHourBackCountsAsSilence() {
+    first.keepUp(2000, 0);
+    first.keepUp(35_000, HOUR_NS);
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+    assertThat(lagMs()).isLessThan(1000);
+  }
+
+  @Test
+  void aSourceThatStaysBehindCanBeRetired() {
+    first.keepUp(3000, HOUR_NS);
+
+    assertRetires();
+  }
+
+  @Test
+  void aSourceThatCatchesUpWithinTheWaitIsNeverSilent() {
+    first.keepUp(70_000, 25_000 * MS);
+
+    assertThat(rig.notices).isEmpty();
+  }
+
+  private void assertRetires() {
+    rig.tell(new LaneMessage.Retire(Set.of("bridge"), null));
+    rig.run(200);
+    assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of("bridge"), List.of()));
+  }
+
+  private long lagMs() {
+    return (rig.nowNs() - rig.frontier.ofType("ship")) / MS;
+  }
+
+  /** One incarnation. Each of its posts is followed by 200 ms. */
+  private final class Bridge {
+    private final long incarnation;
+    private long sequence;
+
+    Bridge(long incarnation) {
+      this.incarnation = incarnation;
+    }
+
+    void keepUp(int millis, long behindNs) {
+      for (int ms = 0; ms < millis; ms += 200) {
+        promise(rig.nowNs() - behindNs);
+      }
+    }
+
+    void promise(long promiseNs) {
+      postNoEvent(times(promiseNs, false));
+    }
+
+    void pause() {
+      postNoEvent(times(0, true));
+    }
+
+    void ship(String key, long timeNs) {
+      Posted event = new Posted(RULES).line("bridge", "ship", key, timeNs, Post.ABSENT, false);
+      rig.post(event.as(Post.Numbering.CLIENT, incarnation, sequence++, times(timeNs, false)));
+      rig.run(200);
+    }
+
+    private void postNoEvent(Post.OwnTimes times) {
+      Post.Part part =
+          new Post.Part("bridge", Post.Numbering.CLIENT, incarnation, sequence, times, List.of());
+      rig.post(new Post(List.of(RULES.event("ship")), List.of(part), new byte[0], null));
+      rig.run(200);
+    }
+
+    private static Post.OwnTimes times(long promiseNs, boolean pauses) {
+      return new Post.OwnTimes(50 * MS, promiseNs, false, List.of("ship"), pauses);
+    }
+  }
+}
