@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A source with its own times is also heard when its promise is later than its last one (`Watch.stated`). A fall of up to 1 s is ignored, so a stuck promise that wavers with a clock's error is still silence. The first promise that a new primary sees proves nothing, so a failover does not start the wait again. The first form allowed any number of falls, which was [N422](N422-replaying-source-holds-rules.md).
 
-**Tests.** `OwnTimesTest.aLogWhoseDelayIsLongerThanTheSourceWaitIsNotSilent`, `LaggingBridgeTest.aBridgeThatIsFurtherBehindThanTheSourceWaitIsNotSilent`, and the tester's scripts.
+**Tests.** `OwnTimesTest.aLogWhoseDelayIsLongerThanTheSourceWaitIsNotSilent` and the tester's scripts.
 
 **Cost.** Rules wait for such a source for as long as it lags, as they do for any other that moves on.
+
+That cost was [W19](W19-clock-behind-holds-rules.md). Now only a log that states its delay may start further behind than the source wait.

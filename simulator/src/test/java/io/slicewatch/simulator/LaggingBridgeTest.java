@@ -154,6 +154,7 @@ class LaggingBridgeTest extends ClusterScenario {
   @ValueSource(ints = {0, 300, 1000, 3000})
   void aBridgeThatMayRelayAnyTypeIsWaitedForOnAll(int pauseMs) {
     builder.mayRelayAnyType();
+    run(5000);
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
     assertThat(
             new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,6 @@ record LaneHead(
       long listing,
       @Nullable Long bookmark,
       @Nullable List<EventSchema> logged,
-      boolean paused,
-      @Nullable List<String> allTypes) {}
+      @JsonInclude(Include.NON_DEFAULT) boolean paused,
+      @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
 }

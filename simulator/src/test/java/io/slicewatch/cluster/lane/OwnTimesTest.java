@@ -83,12 +83,18 @@ class OwnTimesTest {
     long startNs = rig.nowNs();
     send(relayed(new Posted(RULES), 0, hadPromised ? startNs : 0, false));
     for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
-      send(relayed(new Posted(RULES), 0, rig.nowNs() - 40_000 * MS, false));
+      sendWithDelay(new Posted(RULES), 40_000 * MS);
     }
     Posted record = new Posted(RULES).line("", "tick", "a", startNs + 10 * MS, Post.ABSENT, false);
-    send(relayed(record, 0, rig.nowNs() - 40_000 * MS, false));
+    sendWithDelay(record, 40_000 * MS);
 
     assertThat(rig.transcript).containsExactly("a");
+  }
+
+  private void sendWithDelay(Posted records, long delayNs) {
+    Post plain = relayed(records, 0, rig.nowNs() - delayNs, false);
+    Post.Relay relay = new Post.Relay(plain.size(), delayNs, false, List.of(), Set.of(), null, null);
+    send(new Post(plain.schemas(), plain.parts(), plain.values(), null, relay));
   }
 
   @Test
