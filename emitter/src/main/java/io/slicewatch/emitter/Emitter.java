@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.wire.SourceKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.SourcePlan.AtExit;
@@ -9,6 +8,7 @@ import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,11 +1,11 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.util.List;
 
 /** A source as it was described, from which each of its incarnations is made. */
@@ -37,11 +37,7 @@ record SourcePlan(
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
     Session session = sender.open(info, kind, layout, sharesConnection, ownErrorNs);
     StrayEvents strays =
-        new StrayEvents(
-            sender.platform(),
-            session,
-            ownTimes,
-            type -> forStrays(type).open());
+        new StrayEvents(sender.platform(), session, ownTimes, type -> forStrays(type).open());
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
     Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
     if (atExit == AtExit.HOOK) {

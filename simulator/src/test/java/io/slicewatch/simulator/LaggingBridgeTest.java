@@ -1,11 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.emitter.EmitterBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
@@ -29,12 +29,11 @@ class LaggingBridgeTest extends ClusterScenario {
   private static final EventType HOLD = EventType.named("hold").key("id");
   private static final EventType CAPTURE = EventType.named("capture").key("id");
 
-  private final EmitterBuilder builder = EmitterHost.small("bridge").ownTimes(Duration.ZERO).declare(HOLD);
+  private final EmitterBuilder builder =
+      EmitterHost.small("bridge").ownTimes(Duration.ZERO).declare(HOLD);
 
   private Emitter startBridge() {
-    Emitter bridge =
-        new EmitterHost(world, world.addHost(100), cluster.endpoints())
-            .start(builder);
+    Emitter bridge = new EmitterHost(world, world.addHost(100), cluster.endpoints()).start(builder);
     assertThat(world.runUntil(bridge::isWatched, Duration.ofSeconds(10))).isTrue();
     return bridge;
   }

@@ -199,7 +199,8 @@ class RedeployedBridgeTest extends ClusterScenario {
   private List<LaneStatus.SourceStatus> openBridges() {
     Operator operator = new Operator(cluster);
     return cluster.map().lanes().stream()
-        .map(lane -> operator.await(lane.primary(), new LaneMessage.Query(true), Duration.ofSeconds(2)))
+        .map(lane ->
+            operator.await(lane.primary(), new LaneMessage.Query(true), Duration.ofSeconds(2)))
         .flatMap(status -> ((LaneStatus) status.orElseThrow()).sources().stream())
         .filter(source -> source.name().equals("bridge"))
         .toList();

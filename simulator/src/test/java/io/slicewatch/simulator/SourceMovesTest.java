@@ -182,8 +182,7 @@ class SourceMovesTest {
     Rig rig = new Rig(1);
     EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
     EmitterHost host = new EmitterHost(rig.world, rig.world.addHost(100), rig.cluster.endpoints());
-    Emitter laggard =
-        host.start(EmitterHost.small("laggard").recordedTimes().declare(tick));
+    Emitter laggard = host.start(EmitterHost.small("laggard").recordedTimes().declare(tick));
     rig.world.runUntil(laggard.connected()::isDone, Duration.ofSeconds(10));
     long timeNs = laggard.clusterTimeNs();
     int from = rig.laneOfOnlySource();
@@ -210,8 +209,7 @@ class SourceMovesTest {
     EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
     Host machine = rig.world.addHost(100);
     EmitterHost host = new EmitterHost(rig.world, machine, rig.cluster.endpoints());
-    Emitter laggard =
-        host.start(EmitterHost.small("laggard").recordedTimes().declare(tick));
+    Emitter laggard = host.start(EmitterHost.small("laggard").recordedTimes().declare(tick));
     rig.world.runUntil(laggard.connected()::isDone, Duration.ofSeconds(10));
     long startNs = laggard.clusterTimeNs();
     var _ = laggard.event(tick).set("counter", "c").set("n", 1).at(startNs).emit();

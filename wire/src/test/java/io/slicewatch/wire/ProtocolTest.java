@@ -35,7 +35,14 @@ class ProtocolTest {
           new Request.Hello(
               2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 8, 6, 7),
           new Request.Hello(
-              2, 3, new SourceInfo("b", 4, "h", 5, true, List.of()), 0, 6, 7, SourceKind.BRIDGE, false),
+              2,
+              3,
+              new SourceInfo("b", 4, "h", 5, true, List.of()),
+              0,
+              6,
+              7,
+              SourceKind.BRIDGE,
+              false),
           new Request.Close(1, 2, 3, Request.Ending.PAUSED),
           new Request.Close(1, 2, 3, Request.Ending.UNKNOWN_TAIL));
   private static final List<Reply> REPLIES =
@@ -58,7 +65,8 @@ class ProtocolTest {
 
   @Test
   void nodesTakeTheEmittersOfEveryRelease() {
-    assertThat(List.of(0x89535702, 0x89535703, 0x89535704, 0x89535705)).allMatch(Protocol::isEmitter);
+    assertThat(List.of(0x89535702, 0x89535703, 0x89535704, 0x89535705))
+        .allMatch(Protocol::isEmitter);
     assertThat(Protocol.isEmitter(0x89535706)).isFalse();
   }
 

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Keeps rules waiting from one process of a bridge to the next.

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;

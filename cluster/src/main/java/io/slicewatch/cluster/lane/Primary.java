@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -20,6 +18,8 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

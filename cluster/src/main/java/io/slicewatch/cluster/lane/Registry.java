@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.List;
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a lane knows of one visit by one incarnation of a source. */

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.List;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.wire.Protocol;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -139,7 +139,14 @@ final class Outbox {
 
   Request.Hello hello(long stampNs, int handle, int visit, long firstSequence) {
     return new Request.Hello(
-        stampNs, handle, spool.source(), visit, firstSequence, promiseNs() + 1, spool.kind(), false);
+        stampNs,
+        handle,
+        spool.source(),
+        visit,
+        firstSequence,
+        promiseNs() + 1,
+        spool.kind(),
+        false);
   }
 
   /** Writes the next records as a block of about {@code budgetBytes}; returns where it ends. */

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
@@ -11,6 +10,7 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.WireException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -70,7 +70,11 @@ public final class Sender {
    * @param ownErrorNs the error bound of its times, if it has its own
    */
   public Session open(
-      SourceInfo source, SourceKind kind, SpoolLayout layout, boolean sharesConnection, long ownErrorNs) {
+      SourceInfo source,
+      SourceKind kind,
+      SpoolLayout layout,
+      boolean sharesConnection,
+      long ownErrorNs) {
     Spool spool = Spool.create(platform, layout, source, seeds);
     spool.setKind(kind);
     spool.setOwnError(ownErrorNs);

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -11,6 +10,7 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.WireException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

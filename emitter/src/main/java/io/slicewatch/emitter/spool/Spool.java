@@ -1,12 +1,12 @@
 package io.slicewatch.emitter.spool;
 
-import io.slicewatch.wire.SourceKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;

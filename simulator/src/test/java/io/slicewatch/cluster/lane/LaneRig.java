@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.SourceKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -32,6 +31,7 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -318,7 +318,9 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2).encode());
+      opened.send(
+          new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2)
+              .encode());
       return opened;
     }
 

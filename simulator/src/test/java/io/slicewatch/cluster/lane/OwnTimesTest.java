@@ -93,7 +93,8 @@ class OwnTimesTest {
 
   private void sendWithDelay(Posted records, long delayNs) {
     Post plain = relayed(records, 0, rig.nowNs() - delayNs, false);
-    Post.Relay relay = new Post.Relay(plain.size(), delayNs, false, List.of(), Set.of(), null, null);
+    Post.Relay relay =
+        new Post.Relay(plain.size(), delayNs, false, List.of(), Set.of(), null, null);
     send(new Post(plain.schemas(), plain.parts(), plain.values(), null, relay));
   }
 

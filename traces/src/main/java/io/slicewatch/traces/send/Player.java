@@ -9,7 +9,6 @@ import io.slicewatch.emitter.EventType;
 import io.slicewatch.wire.BigEndian;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +82,7 @@ public final class Player {
     bySource = new Emitter[recording.summary().sources()];
     typesBySource.forEach((source, types) -> {
       EmitterBuilder builder = builders.apply(recording.sources.name(source));
-      builder
-          .declare(types)
-          .recordedTimes()
-          .maxEventBytes(Math.max(64, recording.maxEventBytes()));
+      builder.declare(types).recordedTimes().maxEventBytes(Math.max(64, recording.maxEventBytes()));
       if (typesBySource.size() > MAX_OWN_CONNECTIONS) {
         builder.sharedConnection();
       }
