@@ -93,8 +93,7 @@ class OwnTimesTest {
 
   private void sendWithDelay(Posted records, long delayNs) {
     Post plain = relayed(records, 0, rig.nowNs() - delayNs, false);
-    Post.Relay relay =
-        new Post.Relay(plain.size(), delayNs, false, List.of(), Set.of(), null, null);
+    var relay = new Post.Relay(plain.size(), delayNs, false, List.of(), Set.of(), null, null);
     send(new Post(plain.schemas(), plain.parts(), plain.values(), null, relay));
   }
 
@@ -536,14 +535,9 @@ class OwnTimesTest {
     long happenedNs = rig.nowNs();
     long stampNs = happenedNs + offMs * MS;
     Post.Loss unread = new Post.Loss(Gap.Reason.MALFORMED, List.of("tick"), stampNs, stampNs, true);
+    var relay = new Post.Relay(1, 0, false, List.of(unread), Set.of(), null, null);
 
-    send(
-        new Post(
-            promise.schemas(),
-            promise.parts(),
-            promise.values(),
-            null,
-            new Post.Relay(1, 0, false, List.of(unread), Set.of(), null, null)));
+    send(new Post(promise.schemas(), promise.parts(), promise.values(), null, relay));
 
     assertThat(rig.notices)
         .anyMatch(notice ->
