@@ -8,10 +8,14 @@ State: fixed
 |---|---|---|---|
 | An `UNDECLARED` or `CLOSED` event | Only its second source counted it | The emitter counts them, and a flush waits for their sources | `StrayEventsTest` |
 | Another thread flushed first | The news of a gap was given once | It is given once to each thread | `StrayEventsTest` |
-| The application lacks a field that a rule reads | Only the feed found out, after the acknowledgement | The lane compares declarations with the rules, and sends `Refused` for such events. It logs them as before | `MissingFieldTest` |
+| The application lacks a field that a rule reads | Only the feed found out, after the acknowledgement | The lane tries the feed's conversion on such events, and counts them as refused. It logs them as before | `MissingFieldTest` |
+| The connection broke just before that notice | The first fix only sent a `Refused`, and `stats()` counted the events as accepted | The count is in the lane's log, and so in every `Ack` and `Welcome`. The emitter's own count of notices is gone | `MissingFieldTest` |
+| A value fails only by its size, such as a text too long for a key | The first fix compared only declarations | The conversion sees the values | `MissingFieldTest` |
 
 A flush of a source that the cluster had rejected also said `ACCEPTED`, and now says `WITH_GAPS`.
 
-**Cost.** No format changes. Released emitters log that notice.
+**Cost.** No format changes, and released emitters get the true count too. Events whose fields have other types than the rules' are converted twice, by the lane and the feed. Others cost one test for null.
 
-**Left.** The notice is not in the lane's log, so a connection that breaks just before it loses it, and `stats()` counts those events as accepted. A value that fails only by its size, such as a text too long for a key, is still found by the feed alone.
+Logging them as refused events was not built: a rule's old text may still be able to read an event that the new one cannot.
+
+**Limit.** The lane goes by the rules that it has when it takes the event.

@@ -191,7 +191,7 @@ public final class Emitter implements AutoCloseable {
     AtomicLong reported = reportedGaps.get();
     return totals -> {
       long gaps =
-          totals.dropped() + totals.refused() + totals.malformedNotices() + recorder.strayCount();
+          totals.dropped() + totals.refused() + recorder.strayCount();
       boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
       return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
     };

@@ -29,6 +29,8 @@ class MissingFieldTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
 
+  private final EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+
   @AfterEach
   void shutDown() {
     world.shutDown();
@@ -36,15 +38,50 @@ class MissingFieldTest {
 
   @Test
   void aFlushTellsOfThoseEventsAndOfNoOthers() {
-    Emitter emitter =
-        new EmitterHost(world, world.addHost(100), cluster.endpoints())
-            .start(EmitterHost.small("shop").declare(ORDER, REFUND));
-    assertThat(world.runUntil(emitter::isWatched, Duration.ofSeconds(10))).isTrue();
-    world.runFor(Duration.ofSeconds(3));
+    Emitter emitter = watched(ORDER, REFUND);
 
     assertThat(deliveryOf(emitter, ORDER)).isCompletedWithValue(Delivery.ACCEPTED);
     assertThat(deliveryOf(emitter, REFUND)).isCompletedWithValue(Delivery.WITH_GAPS);
     assertThat(deliveryOf(emitter, ORDER)).isCompletedWithValue(Delivery.ACCEPTED);
+  }
+
+  @Test
+  void theyCountAsRefusedWheneverTheConnectionBreaks() {
+    Emitter emitter = watched(ORDER, REFUND);
+
+    for (int round = 0; round < 40; round++) {
+      emitter.event(ORDER).set("id", "a").emit();
+      emitter.event(REFUND).set("id", "a").emit();
+      CompletableFuture<Delivery> flushed = emitter.flushAsync();
+      world.runFor(Duration.ofNanos(500_000L * round));
+      world.network().resetConnectionsOf(host.host());
+      assertThat(world.runUntil(flushed::isDone, Duration.ofSeconds(30))).isTrue();
+      assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(emitter.stats().accepted()).isEqualTo(40);
+    assertThat(emitter.stats().refused()).isEqualTo(40);
+  }
+
+  @Test
+  void soDoesAValueThatFailsOnlyByItsSize() {
+    EventType asText = EventType.named("order").text("id");
+    Emitter emitter = watched(asText);
+
+    assertThat(deliveryOf(emitter, asText)).isCompletedWithValue(Delivery.ACCEPTED);
+    emitter.event(asText).set("id", "x".repeat(513)).emit();
+
+    assertThat(deliveryOf(emitter, asText)).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(emitter.stats().accepted()).isEqualTo(2);
+    assertThat(emitter.stats().refused()).isEqualTo(1);
+  }
+
+  private Emitter watched(EventType... types) {
+    Emitter emitter = host.start(EmitterHost.small("shop").maxEventBytes(1000).declare(types));
+    assertThat(world.runUntil(emitter::isWatched, Duration.ofSeconds(10))).isTrue();
+    world.runFor(Duration.ofSeconds(3));
+    return emitter;
   }
 
   private CompletableFuture<Delivery> deliveryOf(Emitter emitter, EventType type) {

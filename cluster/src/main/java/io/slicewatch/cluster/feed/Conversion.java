@@ -34,7 +34,7 @@ public final class Conversion {
   private final byte[] key = new byte[Keys.MAX_PACKED_BYTES];
   private int failedField;
 
-  Conversion(EventSchema from, EventType type) {
+  public Conversion(EventSchema from, EventType type) {
     List<Field> fields = type.schema().fields();
     this.type = type;
     this.from = from;
@@ -56,14 +56,18 @@ public final class Conversion {
         };
   }
 
-  /** Whether a source's events have every field that the rules need, of a type that converts. */
-  public static boolean fits(EventSchema from, EventType type) {
-    Conversion to = new Conversion(from, type);
-    return IntStream.range(0, to.fromFields.length)
+  /** Whether every event has each field that the rules need, whatever its values. */
+  public boolean alwaysFits() {
+    return IntStream.range(0, fromFields.length)
         .allMatch(field ->
             type.isOptional(field)
-                || (to.fromFields[field] >= 0
-                    && converts(to.fromTypes[to.fromFields[field]], type.fieldTypes()[field])));
+                || (fromFields[field] >= 0
+                    && fromTypes[fromFields[field]] == type.fieldTypes()[field]));
+  }
+
+  /** Whether an event with these values is a gap for the rules in force at its time. */
+  public boolean refuses(long timeNs, byte[] bytes, int offset, ByteWriter scratch) {
+    return type.mayApplyAt(timeNs) && !convert(bytes, offset, false, false, scratch);
   }
 
   /**

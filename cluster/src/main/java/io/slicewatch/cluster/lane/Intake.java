@@ -66,6 +66,7 @@ final class Intake {
   private int runEnd;
   private int runCount;
   private int runLost;
+  private int runMisfits;
   private int runBodyOffset;
   private final byte[] runOpening = new byte[BlockWriter.MAX_OVERHEAD_BYTES];
   private int runOpeningLength;
@@ -188,6 +189,10 @@ final class Intake {
           cursor.assumeLift(liftNs);
         }
         extendRun(declared, schema, timeNs);
+        if (source.misfits != null && isEvent && source.misfits.isMisfit(cursor)) {
+          runMisfits++;
+          refusals.refused(sequence, 1, DropReason.MALFORMED);
+        }
         if (timeNs - cursor.earlyNs() <= frontier.commonNs()) {
           noteIfPartlyLate(source, sequence, frontier.ofType(declared.names.get(schema)));
         }
@@ -290,7 +295,11 @@ final class Intake {
     if (runLost > 0) {
       draft.note(new Note.Lost(runLost));
     }
+    if (runMisfits > 0) {
+      draft.note(new Note.Skipped(source.ref(), source.nextSequence, runMisfits, false));
+    }
     runCount = 0;
+    runMisfits = 0;
     runLost = 0;
   }
 

@@ -3,22 +3,42 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.feed.Conversion;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.Program;
-import java.util.ArrayList;
-import java.util.List;
+import io.slicewatch.wire.EventCursor;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The types that emitters declare without a field that the rules need. Their events are logged like
- * any others, and become gaps in the feed, which is too late to tell their emitter.
+ * Finds the events that lack a field which the rules need, or have a value that does not fit it.
+ * They are logged like any others, and become gaps in the feed, which is too late to tell their
+ * emitter. So the lane counts them as refused when it takes them.
  */
 final class Misfits {
-  private record Misfit(int schema, EventType type) {}
+  /** Tests the events of one list of declarations. */
+  static final class Check {
+    private final Conversion[][] bySchema;
+    private final ByteWriter scratch = new ByteWriter(64);
+
+    private Check(Conversion[][] bySchema) {
+      this.bySchema = bySchema;
+    }
+
+    boolean isMisfit(EventCursor event) {
+      for (Conversion conversion : bySchema[event.schemaIndex()]) {
+        if (conversion.refuses(event.timeNs(), event.bytes(), event.valuesOffset(), scratch)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   private final Programs programs;
-  private final Map<Declarations, List<Misfit>> known = new WeakHashMap<>();
+  private final Map<Declarations, Optional<Check>> known = new WeakHashMap<>();
   private ClusterMap map;
 
   Misfits(Programs programs, ClusterMap map) {
@@ -33,25 +53,23 @@ final class Misfits {
     map = newer;
   }
 
-  /** Counts the events of such types that the lane has taken under some declarations. */
-  long taken(Declarations declared, long nowNs) {
-    long count = 0;
-    for (Misfit misfit : known.computeIfAbsent(declared, this::find)) {
-      count += misfit.type.mayApplyAt(nowNs) ? declared.taken[misfit.schema] : 0;
-    }
-    return count;
+  /** Gives null if all events under these declarations fit, as is usual. */
+  @Nullable Check checkOf(Declarations declared) {
+    return known.computeIfAbsent(declared, this::find).orElse(null);
   }
 
-  private List<Misfit> find(Declarations declared) {
+  private Optional<Check> find(Declarations declared) {
     Program program = programs.latest(map);
-    List<Misfit> found = new ArrayList<>();
-    for (int schema = 0; schema < declared.schemas.size(); schema++) {
-      for (EventType type : program.typesNamed(declared.names.get(schema))) {
-        if (!Conversion.fits(declared.schemas.get(schema), type)) {
-          found.add(new Misfit(schema, type));
-        }
-      }
-    }
-    return found;
+    Conversion[][] bySchema =
+        declared.schemas.stream()
+            .map(schema ->
+                program.typesNamed(schema.name()).stream()
+                    .filter(type -> type.routes().length > 0)
+                    .map(type -> new Conversion(schema, type))
+                    .filter(conversion -> !conversion.alwaysFits())
+                    .toArray(Conversion[]::new))
+            .toArray(Conversion[][]::new);
+    boolean allFit = Arrays.stream(bySchema).allMatch(conversions -> conversions.length == 0);
+    return allFit ? Optional.empty() : Optional.of(new Check(bySchema));
   }
 }

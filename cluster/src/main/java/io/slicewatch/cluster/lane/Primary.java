@@ -320,12 +320,8 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    long misfitsBefore = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs);
+    source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
-    long unfit = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs) - misfitsBefore;
-    if (unfit > 0) {
-      refusals.refused(frame.firstSequence(), (int) unfit, DropReason.MALFORMED);
-    }
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
       heldBackFrames++;
       watch.heldBack(source);

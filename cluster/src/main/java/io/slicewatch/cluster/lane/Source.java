@@ -96,6 +96,9 @@ final class Source {
   /** Whether the events that are passing can have overtaken none that was judged. */
   boolean overtakesNothing;
 
+  /** Tests its emitter's events, if some may not fit the rules. */
+  Misfits.@Nullable Check misfits;
+
   /** The connection that it last said hello on, while that lasts, and its handle there. */
   @Nullable Session session;
 

@@ -45,7 +45,7 @@ public final class Session extends Party {
   private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0);
   private volatile @Nullable Long progressedNs;
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
@@ -53,7 +53,6 @@ public final class Session extends Party {
   private volatile @Nullable Session companion;
 
   private @Nullable OtherVisit other;
-  private long malformedNotices;
   private long refusedByEarlierLanes;
   private boolean wantsToClose;
   private long pausedUntilNs;
@@ -455,7 +454,6 @@ public final class Session extends Party {
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
     } else if (reply instanceof Reply.Refused refused) {
-      malformedNotices += refused.reason() == DropReason.MALFORMED ? 1 : 0;
       warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
     } else if (reply instanceof Reply.Rejected rejected) {
       onRejected(rejected);
@@ -512,7 +510,7 @@ public final class Session extends Party {
     outbox.acknowledge(nextSequence, !flushes.isEmpty());
     long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
-    totals = new Totals(accepted, outbox.drops(), refused, malformedNotices);
+    totals = new Totals(accepted, outbox.drops(), refused);
     flushes.completeAcknowledged(totals);
   }
 
@@ -541,7 +539,7 @@ public final class Session extends Party {
 
   private void end(@Nullable Exception failure) {
     state = State.CLOSED;
-    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused(), malformedNotices);
+    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
     if (ring != null) {
       ring.close();
     }
