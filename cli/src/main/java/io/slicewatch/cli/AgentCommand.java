@@ -4,7 +4,9 @@ import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.feeds.clients.ClientAgent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,9 +17,15 @@ import picocli.CommandLine.Option;
     description = {
       "Send the events of this host's Python and Node emitters, and the last events of Java"
           + " processes that die here.",
-      "Run one on each host, as the applications' user. It runs until it is stopped."
+      "Run one on each host, as the applications' user. It runs until it is stopped, and then waits"
+          + " for the emitters to end, sends the rest of their events and closes their sources."
     })
 final class AgentCommand implements Callable<Integer> {
+  private static final long POLL_NS = 20_000_000;
+
+  /** An emitter that is used after its close starts a new source, a moment later. */
+  private static final long LULL_NS = 300_000_000;
+
   @Mixin ClusterOption cluster;
 
   @Option(
@@ -27,14 +35,63 @@ final class AgentCommand implements Callable<Integer> {
       description = "Where the emitters keep spools. Default: $SLICEWATCH_SPOOL_DIR, or theirs.")
   @Nullable Path spoolDirectory;
 
+  @Option(
+      names = "--drain",
+      paramLabel = "DURATION",
+      converter = Units.Time.class,
+      description =
+          "How long it goes on after SIGTERM or SIGINT while emitters are left. Default: 25s.")
+  Duration drain = Duration.ofSeconds(25);
+
+  private volatile boolean hasFailed;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     String addresses = String.join(",", cluster.endpoints());
-    SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
+    SpoolAgent spools = SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
     System.err.println("watching for the spools of dead processes");
     boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
-    new ClientAgent(isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println)
-        .run();
+    ClientAgent clients =
+        new ClientAgent(isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              if (!hasFailed) {
+                Runtime.getRuntime().halt(drain(clients, spools));
+              }
+            }));
+    try {
+      clients.run();
+    } finally {
+      hasFailed = true;
+    }
+    return 0;
+  }
+
+  /**
+   * Waits while the other threads send, and gives the exit status. The source of an emitter that
+   * still runs is never closed, since its later events would then be missed without a gap.
+   */
+  private int drain(ClientAgent clients, SpoolAgent spools) {
+    System.err.println("stopping once the emitters have ended, or in " + Units.textOf(drain));
+    long startNs = System.nanoTime();
+    long busyNs = startNs;
+    while (!clients.handOver()) {
+      boolean isBusy = clients.hasOpenSources() || spools.hasSpoolsLeft();
+      long nowNs = System.nanoTime();
+      boolean isTimeUp = Duration.ofNanos(nowNs - startNs).compareTo(drain) >= 0;
+      busyNs = isBusy ? nowNs : busyNs;
+      if (isBusy && isTimeUp) {
+        System.err.println(
+            "slicewatch: some emitters still run or have unsent events, so their sources stay open."
+                + " Start another agent on the same folder, or they may become gaps");
+        return CommandFailure.UNFINISHED;
+      } else if (isTimeUp || nowNs - busyNs >= LULL_NS) {
+        return 0;
+      }
+      LockSupport.parkNanos(POLL_NS);
+    }
+    System.err.println("another agent has taken over");
     return 0;
   }
 }

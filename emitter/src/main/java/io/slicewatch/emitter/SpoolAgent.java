@@ -1,9 +1,11 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.host.Adopter;
 import io.slicewatch.emitter.host.Destination;
 import io.slicewatch.emitter.host.HostSenders;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class SpoolAgent implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
-  private final Runnable stop;
+  private final Adopter adopter;
 
-  private SpoolAgent(Runnable stop) {
-    this.stop = stop;
+  private SpoolAgent(Adopter adopter) {
+    this.adopter = adopter;
   }
 
   /** Starts adopting for a cluster. A null takes the same default as in {@link EmitterBuilder}. */
@@ -40,9 +42,18 @@ public final class SpoolAgent implements AutoCloseable {
     HostSenders.adoptAs(credentials, Destination.of(endpoint, null, null));
   }
 
+  /** Returns false once no process here, live or dead, has a spool that it may have to send. */
+  public boolean hasSpoolsLeft() {
+    return adopter
+        .hasSpoolsLeft()
+        .exceptionally(unknown -> true)
+        .completeOnTimeout(true, 1, TimeUnit.SECONDS)
+        .join();
+  }
+
   /** Stops looking for spools. Those already adopted are still sent. */
   @Override
   public void close() {
-    stop.run();
+    adopter.stop();
   }
 }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Another cluster's spool is left alone, however old. Its age does not show that its cluster is
  * gone.
  */
-final class Adopter {
+public final class Adopter {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
 
@@ -80,8 +80,33 @@ final class Adopter {
     sender.platform().execute(this::startScanning);
   }
 
-  void stop() {
+  /** Ends the search. Spools that it has adopted are still sent. */
+  public void stop() {
     stopped = true;
+  }
+
+  /** Whether it is sending a spool, or may yet have to: a live process's counts too. */
+  public CompletableFuture<Boolean> hasSpoolsLeft() {
+    return CompletableFuture.supplyAsync(this::findsSpool, sender.platform()::execute);
+  }
+
+  private boolean findsSpool() {
+    List<Path> files = new ArrayList<>();
+    for (Path folder : folders()) {
+      if (ProcessIdentity.ofFolder(String.valueOf(folder.getFileName())).isPresent()
+          && (HELD.contains(folder) || !passedOver.containsKey(folder))) {
+        attempt(folder, () -> files.addAll(SpoolFiles.list(folder)));
+      }
+    }
+    return files.stream().anyMatch(file -> file.toString().endsWith(SpoolFile.SUFFIX));
+  }
+
+  private Set<Path> folders() {
+    Set<Path> folders = new HashSet<>();
+    for (Path root : spools.rootsToScan()) {
+      attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
+    }
+    return folders;
   }
 
   /** Any earlier series of scans ends, if it still runs. */
@@ -101,10 +126,7 @@ final class Adopter {
     if (scans % STAY_INFORMED.dividedBy(interval) == 0) {
       sender.stayInformed();
     }
-    Set<Path> folders = new HashSet<>();
-    for (Path root : spools.rootsToScan()) {
-      attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
-    }
+    Set<Path> folders = folders();
     boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
     passedOver.keySet().retainAll(folders);
     folders.removeAll(HELD);

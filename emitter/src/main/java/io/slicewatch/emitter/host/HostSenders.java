@@ -31,8 +31,8 @@ public final class HostSenders {
     return sender;
   }
 
-  /** Adopts spools and does nothing else. Returns what stops it. */
-  public static Runnable adoptEvery(
+  /** Adopts spools and does nothing else. */
+  public static Adopter adoptEvery(
       Duration interval, Destination destination, Consumer<String> report) {
     return adopt(newSender(destination, credentialsOf(destination)), destination, interval, report);
   }
@@ -52,11 +52,11 @@ public final class HostSenders {
     SpoolFiles.removeOwnFoldersIfEmpty();
   }
 
-  private static Runnable adopt(
+  private static Adopter adopt(
       Sender sender, Destination destination, Duration interval, Consumer<String> report) {
     Adopter adopter = new Adopter(sender, spoolsOf(destination), interval, report);
     adopter.start();
-    return adopter::stop;
+    return adopter;
   }
 
   private static Sender newSender(

@@ -42,6 +42,7 @@ public final class ClientAgent {
   private final RareWarning trouble = new RareWarning(LOG);
   private final Newcomers newcomers = new Newcomers();
   private final ClockFiles clock;
+  private final Duty duty;
   private Set<Path> seen = Set.of();
 
   /**
@@ -63,6 +64,7 @@ public final class ClientAgent {
         && !user.equals(Files.getAttribute(root, "unix:uid", NOFOLLOW_LINKS))) {
       throw new IOException(root + " belongs to another user. Set SLICEWATCH_SPOOL_DIR");
     }
+    this.duty = new Duty(root.resolve("agents"));
   }
 
   private void createFolder() throws IOException {
@@ -81,14 +83,31 @@ public final class ClientAgent {
     }
   }
 
+  /** Whether some emitter has not ended, or has ended and its source is not closed yet. */
+  public boolean hasOpenSources() {
+    try {
+      return !clients().isEmpty();
+    } catch (IOException | UncheckedIOException unreadable) {
+      return Files.exists(folder);
+    }
+  }
+
+  /** Says that this agent is stopping, and returns whether another serves the same folder. */
+  public boolean handOver() {
+    return duty.passToAnother();
+  }
+
+  private Set<Path> clients() throws IOException {
+    return ClientFolder.list(folder).stream()
+        .filter(client -> Files.exists(client.resolve(ClientFolder.HEADER)))
+        .collect(Collectors.toSet());
+  }
+
   private void serve(ClusterTimes times) {
     try {
       createFolder();
       long scanNs = System.nanoTime();
-      Set<Path> clients =
-          ClientFolder.list(folder).stream()
-              .filter(client -> Files.exists(client.resolve(ClientFolder.HEADER)))
-              .collect(Collectors.toSet());
+      Set<Path> clients = clients();
       newcomers.found(
           clients.stream()
               .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
