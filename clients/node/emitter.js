@@ -1,4 +1,4 @@
-// Sends events to a Slicewatch cluster, through `slicewatch agent` on this host.
+// Sends events to a Slicewatch cluster, through `slicewatch agent` on this host or directly.
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
@@ -14,9 +14,21 @@ const LIFT_SPREAD_NS = 65536n;
 const MAX_SIGNING_LIFT_NS = 2000000n;
 // Events this long before a received tag are ordered before it by their times alone.
 const QUIET_NS = 20000000n;
-const UNWATCHED_WARNING_MS = 5000;
+const CHECK_EVERY_MS = 5000;
+const CLOSE_WAIT_MS = 5000;
 
-const latest = (...times) => times.reduce((a, b) => (a > b ? a : b));
+const { latest } = tags;
+const openEmitters = new Set();
+let isExiting = false;
+
+// process.emitWarning waits for the next tick, which an exiting process does not have.
+const warnAtOnce = (warning) => process.emit('warning', warning);
+
+// This goes first, so that what other listeners emit is known to come too late for it.
+process.prependListener('exit', () => {
+  isExiting = true;
+  openEmitters.forEach((emitter) => emitter._settleAtExit());
+});
 
 /** A whole number that has lost digits is left out, and so a gap, rather than taken for another. */
 function asJson(value) {
@@ -63,7 +75,7 @@ function describe(event, fields, trace) {
 
 /** One source of events. See emitter.d.ts. */
 class Emitter {
-  constructor(source, { events, spoolDir, bufferBytes = 32 << 20 } = {}) {
+  constructor(source, { events, spoolDir, bufferBytes = 32 << 20, cluster, credentials } = {}) {
     const isName = (name) => typeof name === 'string' && NAME.test(name);
     if (!Array.isArray(events) || events.length === 0 || !events.every(isName)) {
       throw new TypeError('events must be an array of the names of event types');
@@ -71,16 +83,21 @@ class Emitter {
       throw new TypeError("a source's name is a string of at most 512 bytes");
     }
     this._source = source;
-    this._folder = new SpoolFolder(spoolDir, source, [...events], bufferBytes);
-    this._spool = this._folder.open();
+    this._isDirect = cluster != null;
+    const settings = { source, events: [...events], bufferBytes, warn: (problem) => this._warn(problem) };
+    const direct = this._isDirect ? require('./direct').directSpools(cluster, credentials, settings) : null;
+    this._folder = new SpoolFolder(spoolDir, source, settings.events, bufferBytes, direct);
     this._lastEventNs = 0n;
     this._lastNs = 0n;
-    this._quietUntilNs = 0n;
-    setTimeout(() => {
-      if (this._spool && !this.isWatched()) {
-        this._warn('is not watched yet. Is `slicewatch agent` running on this host?');
-      }
-    }, UNWATCHED_WARNING_MS).unref();
+    this._counts = { emitted: 0, dropped: 0 };
+    this._quietUntilMs = new Map();
+    this._open();
+  }
+
+  _open() {
+    this._spool = this._folder.open();
+    this._check = setInterval(() => this._warn(this._spool.problem()), CHECK_EVERY_MS).unref();
+    openEmitters.add(this);
   }
 
   emit(event, fields, options) {
@@ -90,10 +107,13 @@ class Emitter {
       problem = this._write(event, describe(event, fields, trace), tags.parse(after));
     } catch (error) {
       this._folder.dropWithoutSpool(event);
+      openEmitters.add(this);
       problem = `is dropping events, because it cannot make a spool: ${error.message}`;
     }
-    if (problem) {
-      this._warn(problem);
+    this._counts[problem ? 'dropped' : 'emitted']++;
+    this._warn(problem);
+    if (isExiting) {
+      this._settleAtExit();
     }
     return !problem;
   }
@@ -101,9 +121,11 @@ class Emitter {
   /** Returns what went wrong, if anything did. */
   _write(event, { body, isWhole }, causeNs) {
     if (this._spool && !this._spool.isIntact()) {
-      this.close();
+      this._release().close();
     }
-    this._spool = this._spool || this._folder.open();
+    if (!this._spool) {
+      this._open();
+    }
     const momentNs = process.hrtime.bigint();
     const nowNs = this._nowNs(momentNs);
     const isFuture = causeNs > nowNs + MAX_AHEAD_NS;
@@ -164,17 +186,52 @@ class Emitter {
     return this.isWatched();
   }
 
-  close() {
+  stats() {
+    const problem = this._spool ? this._spool.problem() : this._problemAtClose();
+    return { ...this._counts, watched: this.isWatched(), problem };
+  }
+
+  close(timeoutMs = CLOSE_WAIT_MS) {
     if (this._spool) {
-      this._spool.close();
-      this._spool = null;
+      this._unfinished = this._release().finish(timeoutMs);
+    }
+    const problem = this._problemAtClose();
+    this._warnOfEnd(problem);
+    openEmitters.delete(this);
+    return !problem;
+  }
+
+  _release() {
+    const spool = this._spool;
+    this._spool = null;
+    clearInterval(this._check);
+    return spool;
+  }
+
+  _problemAtClose() {
+    return this._folder.untold ? 'has dropped events, and had no spool to tell of it' : this._unfinished ?? '';
+  }
+
+  /** An agent ends the source once the process is gone, and other listeners may still emit. */
+  _settleAtExit() {
+    if (this._isDirect || !this._spool) {
+      this.close(this._unfinished ? 0 : CLOSE_WAIT_MS);
+    } else if (!this._spool.hasAgent()) {
+      this._warnOfEnd(this._spool.problem());
     }
   }
 
-  _warn(problem) {
-    if (process.hrtime.bigint() >= this._quietUntilNs) {
-      this._quietUntilNs = process.hrtime.bigint() + 60000000000n;
-      process.emitWarning(`the source ${this._source} ${problem}`, 'SlicewatchWarning');
+  _warnOfEnd(problem) {
+    this._warn(problem && `ends, but its events may never reach the cluster: it ${problem}`, warnAtOnce);
+  }
+
+  /** Gives each kind of warning at most once a minute. */
+  _warn(problem, warn = process.emitWarning) {
+    const kind = problem?.split(':')[0];
+    if (kind && performance.now() >= (this._quietUntilMs.get(kind) ?? 0)) {
+      this._quietUntilMs.set(kind, performance.now() + 60000);
+      const warning = new Error(`the source ${this._source} ${problem}`);
+      warn(Object.assign(warning, { name: 'SlicewatchWarning' }));
     }
   }
 }

@@ -9,6 +9,8 @@ const path = require('node:path');
 const SEGMENT_BYTES = 1 << 20;
 const MAX_SOCKET_PATH_BYTES = 107;
 const OFFSET_LIFETIME_NS = 100000000n;
+// An agent that reaches its cluster renews its reading twice a second.
+const AGENT_LIFETIME_NS = 5000000000n;
 
 /** Listens on a Unix socket without keeping the process alive, and returns what stops that. */
 function listen(socket) {
@@ -153,6 +155,33 @@ class Spool {
     return fs.existsSync(this.file('watched'));
   }
 
+  hasAgent() {
+    try {
+      const readNs = BigInt(fs.readFileSync(this.file('../../reading'), 'ascii').split(' ')[1]);
+      const ageNs = process.hrtime.bigint() - readNs;
+      return ageNs >= 0n && ageNs < AGENT_LIFETIME_NS;
+    } catch {
+      return false;
+    }
+  }
+
+  /** Says what keeps its events from the cluster, if anything does. */
+  problem() {
+    const isWatched = this.isWatched();
+    if (isWatched && this.hasAgent()) {
+      return '';
+    }
+    const state = isWatched ? 'has lost its agent' : 'has had no answer from an agent';
+    return `${state}. Does \`slicewatch agent\` serve ${this.file('../..')}, and reach the cluster?`;
+  }
+
+  /** Closes it. Gives the problem, if no agent is there to send the rest. */
+  finish() {
+    const problem = this.hasAgent() ? '' : this.problem();
+    this.close();
+    return problem;
+  }
+
   /** The agent closes the source once nobody listens on its socket. */
   close() {
     const files = [this.log, this.drops].filter((file) => file !== undefined);
@@ -163,7 +192,8 @@ class Spool {
 
 /** Where one source's spools go, and what it has dropped for want of one. */
 class SpoolFolder {
-  constructor(spoolDir, source, events, bufferBytes) {
+  /** `makeSpool` takes the place of the folder, for an emitter that has no agent. */
+  constructor(spoolDir, source, events, bufferBytes, makeSpool) {
     // A folder on a disk lets unsent events outlive a reboot. Shared memory is the default because
     // write-back can stall emit; that has not been measured. Choose a disk where a lost host's
     // events matter more. See journal/switches.md.
@@ -171,18 +201,23 @@ class SpoolFolder {
     this.root = path.resolve(chosen || `/dev/shm/slicewatch-${process.geteuid()}`);
     this.isDefault = !chosen;
     this.settings = [source, events, bufferBytes];
+    this.makeSpool = makeSpool ?? (() => this.makeFiles());
     this.untold = null;
   }
 
   /** Makes a spool in the folder that the agent watches. No other user may own the default. */
-  open() {
+  makeFiles() {
     fs.mkdirSync(this.root, { mode: 0o700, recursive: true });
     if (this.isDefault && fs.lstatSync(this.root).uid !== process.geteuid()) {
       throw new Error(`${this.root} belongs to another user. Set SLICEWATCH_SPOOL_DIR`);
     }
     const folder = path.join(this.root, 'clients');
     fs.mkdirSync(folder, { mode: 0o700, recursive: true });
-    const spool = new Spool(folder, ...this.settings);
+    return new Spool(folder, ...this.settings);
+  }
+
+  open() {
+    const spool = this.makeSpool();
     if (this.untold) {
       this.untold.types.forEach((event) => spool.drop(this.untold.firstNs, event));
       spool.drop(this.untold.lastNs);

@@ -5,6 +5,8 @@ const NONE = 0n;
 const STEP = 1n << 16n;
 const RFC_3339 = /^([\d-]{10})[T ]([\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)$/i;
 
+const latest = (...times) => times.reduce((a, b) => (a > b ? a : b));
+
 /** Rounds a time up until its low 16 bits are a hash of the rest and of its source. */
 function sign(timeNs, incarnation) {
   const signed = withSignature(timeNs, incarnation);
@@ -40,4 +42,4 @@ function parse(given) {
   return ms > 0 ? BigInt(ms) * 1000000n + BigInt(fraction.padEnd(9, '0')) : NONE;
 }
 
-module.exports = { NONE, sign, toText, parse };
+module.exports = { NONE, latest, sign, toText, parse };

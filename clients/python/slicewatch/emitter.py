@@ -2,20 +2,26 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import json
 import logging
 import os
 import re
+import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
+from typing import TYPE_CHECKING, NamedTuple
 from uuid import UUID
 
 from . import tags
 from .spool import Spool, SpoolFolder
+
+if TYPE_CHECKING:
+    from .direct import DirectSpool
 
 _MAX_EVENT_BYTES = 256 << 10
 _MAX_KEY_CHARS = 512
@@ -25,10 +31,14 @@ _LIFT_SPREAD_NS = 1 << 16
 _MAX_SIGNING_LIFT_NS = 2_000_000
 # Events this long before a received tag are ordered before it by their times alone.
 _QUIET_NS = 20_000_000
-_UNWATCHED_WARNING_NS = 5_000_000_000
+_CHECK_EVERY_NS = 5_000_000_000
+_CLOSE_WAIT_S = 5.0
 
 _logger = logging.getLogger("slicewatch")
 _emitters: weakref.WeakSet[Emitter] = weakref.WeakSet()
+# Those that have a source to close at the exit, even if the application has let go of them.
+_sending: set[Emitter] = set()
+_is_exiting = False
 # By process, since a child may inherit a lock that is held.
 _fork_locks: dict[int, threading.RLock] = {}
 
@@ -76,10 +86,20 @@ def _join(texts: Mapping[str, str]) -> str:
     return "{" + ",".join(members) + "}"
 
 
+class Stats(NamedTuple):
+    """How often `emit` gave true and false, and what keeps events from the cluster, or ""."""
+
+    emitted: int
+    dropped: int
+    watched: bool
+    problem: str
+
+
 class Emitter:
     """One source of events. Make one for each service instance, and share it between threads.
 
     `events` are the types that it emits, as the rules name them. Rules that use them wait for it.
+    With `cluster`, as HOST:PORT[,HOST:PORT...], it sends there itself and needs no agent.
     """
 
     def __init__(
@@ -89,6 +109,8 @@ class Emitter:
         *,
         spool_dir: str | os.PathLike[str] | None = None,
         buffer_bytes: int = 32 << 20,
+        cluster: str | None = None,
+        credentials: str | os.PathLike[str] | None = None,
     ):
         names = [] if isinstance(events, str) else list(events)
         if not names or not all(re.fullmatch("[A-Za-z][A-Za-z0-9_]{0,511}", n) for n in names):
@@ -97,16 +119,34 @@ class Emitter:
             raise ValueError("a source's name is at most 512 bytes")
         self._source = source
         self._folder = SpoolFolder(spool_dir, source, names, buffer_bytes)
+        self._open: Callable[[], Spool | DirectSpool] = self._folder.open
+        self._is_direct = cluster is not None
+        if cluster is not None:
+            # HTTP and TLS take longer to import than all the rest.
+            from . import cluster as nodes, direct
+
+            target = nodes.Cluster(cluster, credentials)
+
+            def open_direct() -> DirectSpool:
+                _close_at_exit(self)
+                return direct.DirectSpool(target, source, names, buffer_bytes, self._warn)
+
+            self._open = open_direct
+        self._quiet_until_ns: dict[str, int] = {}
         self._pid = os.getpid()
         self._lock = threading.RLock()
         # A signal handler or a finalizer may emit in the middle of an emit. Each depth of that has
         # a spool of its own.
-        self._spools = {0: self._folder.open()}
+        self._spools = {0: self._open()}
         self._depth = 0
         self._last_event_ns = 0
         self._last_ns = 0
-        self._watched_by_ns: int | None = time.monotonic_ns() + _UNWATCHED_WARNING_NS
-        self._quiet_until_ns = 0
+        self._check_at_ns = time.monotonic_ns() + _CHECK_EVERY_NS
+        self._emitted = 0
+        self._dropped = 0
+        self._unfinished = ""
+        self._closes_after_emit = False
+        self._opens_on_use = False
         _emitters.add(self)
 
     def emit(
@@ -135,22 +175,27 @@ class Emitter:
                 problem = f"is dropping events, because it cannot make a spool: {error}"
             finally:
                 self._depth = depth
+            self._emitted += not problem
+            self._dropped += bool(problem)
         if problem:
             self._warn(problem)
-        elif self._watched_by_ns and time.monotonic_ns() > self._watched_by_ns:
-            self._watched_by_ns = None
-            if not self.is_watched():
-                self._warn("is not watched yet. Is `slicewatch agent` running on this host?")
+        if time.monotonic_ns() > self._check_at_ns:
+            self._check_at_ns = time.monotonic_ns() + _CHECK_EVERY_NS
+            self._warn(self.stats().problem)
+        if _is_exiting:
+            self._settle_at_exit()
+        elif self._closes_after_emit and not depth:
+            self.close()
         return not problem
 
-    def _spool_at(self, depth: int) -> Spool:
+    def _spool_at(self, depth: int) -> Spool | DirectSpool:
         spool = self._spools.get(depth)
         if spool is None or not spool.is_intact():
-            spool = self._spools[depth] = self._folder.open()
+            spool = self._spools[depth] = self._open()
         return spool
 
     def _write(
-        self, spool: Spool, event: str, body: bytes, is_whole: bool, cause_ns: int
+        self, spool: Spool | DirectSpool, event: str, body: bytes, is_whole: bool, cause_ns: int
     ) -> str | None:
         """Returns what went wrong, if anything did."""
         moment_ns = time.monotonic_ns()
@@ -171,7 +216,7 @@ class Emitter:
             return "is dropping events, because its buffer is full"
         return problem
 
-    def _now_ns(self, spool: Spool, moment_ns: int) -> int:
+    def _now_ns(self, spool: Spool | DirectSpool, moment_ns: int) -> int:
         now_ns = spool.cluster_time_ns(moment_ns)
         if self._last_ns > now_ns + 2 * _MAX_AHEAD_NS:
             # That time came from a wall clock that has proved wrong.
@@ -196,7 +241,7 @@ class Emitter:
         """Tells whether the cluster has heard of this source, and so waits for its events."""
         self._notice_fork()
         with self._lock:
-            if 0 in self._spools:
+            if 0 in self._spools or self._opens_on_use:
                 self._try_to_open()
             spool = self._spools.get(0)
         return spool is not None and spool.is_watched()
@@ -208,16 +253,45 @@ class Emitter:
             time.sleep(0.01)
         return self.is_watched()
 
-    def close(self) -> None:
-        """Ends the source, as the end of the process does. The agent sends what is left."""
+    def stats(self) -> Stats:
+        self._notice_fork()
+        spool = self._spools.get(0)
+        problem = self._folder.problem() or (spool.problem() if spool else self._unfinished)
+        return Stats(self._emitted, self._dropped, bool(spool and spool.is_watched()), problem)
+
+    def close(self, timeout: float = _CLOSE_WAIT_S) -> bool:
+        """Ends the source, as the end of the process does.
+
+        An agent sends what is left. With `cluster`, this waits until that is sent, for so many
+        seconds at most. It returns false, and logs why, if events may never reach the cluster.
+        """
         self._notice_fork(reopens=False)
+        deadline_s = time.monotonic() + timeout
         with self._lock:
-            spools, self._spools = self._spools, {}
             self._folder.forget_parent()
-            # One that is in the middle of an emit is closed when that lets go of it.
-            for depth, spool in spools.items():
-                if depth >= self._depth:
-                    spool.close()
+            self._opens_on_use = False
+            # One that is in the middle of an emit is closed after that.
+            self._closes_after_emit = self._depth > 0
+            spools = [self._spools.pop(each) for each in list(self._spools) if each >= self._depth]
+            if not self._spools:
+                _sending.discard(self)
+        if spools:
+            problems = [spool.finish(max(0, deadline_s - time.monotonic())) for spool in spools]
+            self._unfinished = max(problems)
+        problem = self._folder.problem() or self._unfinished
+        self._warn_of_end(problem)
+        return not problem
+
+    def _settle_at_exit(self) -> None:
+        """An agent ends the source once the process is gone, and other handlers may still emit."""
+        self._notice_fork(reopens=False)
+        spool = self._spools.get(0)
+        if self._is_direct:
+            # The lock keeps the process from ending while a daemon thread does the closing.
+            with self._lock:
+                self.close(0 if self._unfinished else _CLOSE_WAIT_S)
+        elif self._folder.problem() or (isinstance(spool, Spool) and not spool.has_agent()):
+            self._warn_of_end(self.stats().problem)
 
     def __enter__(self) -> Emitter:
         return self
@@ -225,9 +299,15 @@ class Emitter:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _warn_of_end(self, problem: str) -> None:
+        if problem:
+            self._warn(f"ends, but its events may never reach the cluster: it {problem}")
+
     def _warn(self, problem: str) -> None:
-        if time.monotonic_ns() >= self._quiet_until_ns:
-            self._quiet_until_ns = time.monotonic_ns() + 60_000_000_000
+        """Logs each kind of problem at most once a minute."""
+        kind = problem.partition(":")[0]
+        if kind and time.monotonic_ns() >= self._quiet_until_ns.get(kind, 0):
+            self._quiet_until_ns[kind] = time.monotonic_ns() + 60_000_000_000
             _logger.warning("the source %s %s", self._source, problem)
 
     def _notice_fork(self, reopens: bool = True) -> None:
@@ -238,9 +318,12 @@ class Emitter:
             if self._pid != os.getpid():
                 parent = self._spools.get(0)
                 self._lock, self._spools, self._depth = threading.RLock(), {}, 0
-                self._folder.forked_from(parent)
+                self._folder.forked_from(parent if isinstance(parent, Spool) else None)
+                self._emitted = self._dropped = 0
+                self._opens_on_use = self._is_direct and bool(parent or self._opens_on_use)
                 self._pid = os.getpid()
-                if parent and reopens:
+                # No agent would close the source of a child that only runs another program.
+                if parent and reopens and not self._is_direct:
                     with self._lock:
                         self._try_to_open()
 
@@ -249,9 +332,26 @@ class Emitter:
             self._spool_at(0)
 
 
+def _close_at_exit(emitter: Emitter) -> None:
+    # A child of multiprocessing runs none of its parent's exit handlers.
+    if not _sending and (util := sys.modules.get("multiprocessing.util")):
+        if sys.modules["multiprocessing"].parent_process():
+            util.Finalize(None, _settle_all_at_exit, exitpriority=0)
+    _sending.add(emitter)
+
+
+def _settle_all_at_exit() -> None:
+    global _is_exiting
+    _is_exiting = True
+    for emitter in list(_emitters):
+        emitter._settle_at_exit()
+
+
 def _restart_all_in_child() -> None:
+    _sending.clear()
     for emitter in list(_emitters):
         emitter._notice_fork()
 
 
+atexit.register(_settle_all_at_exit)
 os.register_at_fork(after_in_child=_restart_all_in_child)

@@ -18,6 +18,10 @@ SEGMENT_BYTES = 1 << 20
 _MAX_SOCKET_PATH_BYTES = 107
 _OFFSET_LIFETIME_NS = 100_000_000
 _MARK_COVERS_NS = 100_000_000
+# Where in `drops` a child tells of a loss for which it could make no mark.
+_UNMARKED_LOSS_AT = 16
+# An agent that reaches its cluster renews its reading twice a second.
+_AGENT_LIFETIME_NS = 5_000_000_000
 
 
 class SpoolFolder:
@@ -64,6 +68,9 @@ class SpoolFolder:
 
     def forget_parent(self) -> None:
         self._parent = None
+
+    def problem(self) -> str:
+        return "has dropped events, and had no spool to tell of it" if self._untold else ""
 
     def drop_without_spool(self, event: str) -> None:
         moment_ns = time.monotonic_ns()
@@ -123,7 +130,7 @@ class Spool:
             undo.callback(self._alive.close)
             self._drops = self._create("drops")
             undo.callback(self._drops.close)
-            os.write(self._drops.descriptor, bytes(16))
+            os.write(self._drops.descriptor, bytes(32))
             self._log = self._create("0.log")
             undo.callback(self._log.close)
             self._write_header(source, events)
@@ -188,7 +195,16 @@ class Spool:
         self._mark_type(event)
         if moment_ns > self._marked_until_ns and self._mark(f"lost-{moment_ns}"):
             self._marked_until_ns = moment_ns + _MARK_COVERS_NS
-        return moment_ns <= self._marked_until_ns and self._alive.is_intact()
+        is_recorded = moment_ns <= self._marked_until_ns or self._note_unmarked_loss(moment_ns)
+        return is_recorded and self._alive.is_intact()
+
+    def _note_unmarked_loss(self, moment_ns: int) -> bool:
+        """Writing in place needs no room, no new file and no new descriptor."""
+        word = struct.pack(">q", moment_ns)
+        with contextlib.suppress(OSError):
+            if self._drops.is_intact():
+                return os.pwrite(self._drops.descriptor, word, _UNMARKED_LOSS_AT) == len(word)
+        return False
 
     def _mark_type(self, event: str) -> None:
         if isinstance(event, str) and event not in self._types:
@@ -216,6 +232,27 @@ class Spool:
 
     def is_watched(self) -> bool:
         return os.path.exists(self._folder / "watched")
+
+    def has_agent(self) -> bool:
+        try:
+            read_ns = int((self._folder.parents[1] / "reading").read_bytes().split()[1])
+        except (OSError, ValueError, IndexError):
+            return False
+        return 0 <= time.monotonic_ns() - read_ns < _AGENT_LIFETIME_NS
+
+    def problem(self) -> str:
+        """Says what keeps its events from the cluster, if anything does."""
+        is_watched, root = self.is_watched(), self._folder.parents[1]
+        if is_watched and self.has_agent():
+            return ""
+        state = "has lost its agent" if is_watched else "has had no answer from an agent"
+        return f"{state}. Does `slicewatch agent` serve {root}, and reach the cluster?"
+
+    def finish(self, timeout_s: float) -> str:
+        """Closes it at once. Gives the problem, if no agent is there to send the rest."""
+        problem = "" if self.has_agent() else self.problem()
+        self.close()
+        return problem
 
     def close(self) -> None:
         """Once every process that has the socket has closed it, the agent closes the source."""

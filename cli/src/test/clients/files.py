@@ -92,6 +92,16 @@ def fork_on_a_full_file_system():
     assert list(spool.glob("lost-*")) and (spool / "type-unlisted").exists()
 
 
+def fork_that_can_make_no_file():
+    def drop():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+        return not hold("child")
+
+    in_child(drop, ctypes.PyDLL(None).fork)
+    (spool,) = (header.parent for header in clients.glob("*/source.json"))
+    assert not list(spool.glob("lost-*")) and any((spool / "drops").read_bytes()[16:24])
+
+
 def values_that_json_lacks():
     assert hold("nan", ratio=float("nan"), nested={(1, 2): 3})
     (spool,) = clients.iterdir()

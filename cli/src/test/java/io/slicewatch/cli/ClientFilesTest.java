@@ -20,6 +20,7 @@ class ClientFilesTest {
         "daemon",
         "signal_at_a_new_file",
         "fork_on_a_full_file_system",
+        "fork_that_can_make_no_file",
         "values_that_json_lacks",
         "a_field_named_trace",
         "one_tag_lifts_several_sources",

@@ -123,6 +123,14 @@ class SecuredClusterTest {
     emitter.event(ALARM).set("room", "hall").emit();
     assertThat(emitter.flush(Processes.PATIENCE)).isEqualTo(Delivery.ACCEPTED);
     eventually(() -> verdicts(reader, "hall"), found -> found.size() == 1);
+    for (List<String> pod : List.of(List.of("python3", "pod.py"), List.of("node", "pod.js"))) {
+      ProcessBuilder withoutAgent =
+          new ProcessBuilder(
+              pod.getFirst(), "src/test/clients/" + pod.getLast(), "last_request", "pod", cluster);
+      withoutAgent.environment().put("PYTHONPATH", "../clients/python");
+      withoutAgent.environment().put(Credentials.VARIABLE, fileOf(Role.EMIT).toString());
+      assertThat(Processes.run(withoutAgent, "\n").outIfOk()).isEqualTo("watched\n");
+    }
 
     revoke(fileOf(Role.EMIT));
     eventually(

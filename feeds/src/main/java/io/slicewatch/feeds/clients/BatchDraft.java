@@ -117,6 +117,12 @@ final class BatchDraft {
     losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
   }
 
+  /** Says that events were dropped at unknown moments, since the last promise or a later time. */
+  void loseSomeSince(long timeNs) {
+    long untilNs = clock.find(readNs).latestNs() + Protocol.MAX_AHEAD_NS;
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, Math.min(timeNs, untilNs), untilNs));
+  }
+
   /** Says that anything may have been lost until now, from the last promise or a later time. */
   void loseAllSince(long timeNs) {
     long untilNs = clock.find(readNs).latestNs();

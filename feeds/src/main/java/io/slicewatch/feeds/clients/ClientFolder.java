@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.clients;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,9 @@ final class ClientFolder {
   static final String HEADER = "source.json";
   static final int VERSION = 2;
   private static final String SEGMENT = ".log";
+  private static final String DROPS = "drops";
+  private static final int LOSS_AT = 16;
+  private static final int TOLD_LOSS_AT = 24;
   private static final String WATCHED = "watched";
   private static final String TYPE = "type-";
   private static final String LOST = "lost-";
@@ -77,7 +81,7 @@ final class ClientFolder {
 
   /** The drops since the last line, which the log itself may have had no room to tell of. */
   Drops latestDrops() throws IOException {
-    ByteBuffer moments = ByteBuffer.wrap(Files.readAllBytes(path.resolve("drops")));
+    ByteBuffer moments = ByteBuffer.wrap(Files.readAllBytes(path.resolve(DROPS)));
     return new Drops(0, moments.getLong(), moments.getLong());
   }
 
@@ -88,6 +92,24 @@ final class ClientFolder {
 
   void unmark(Drops loss) throws IOException {
     Files.deleteIfExists(path.resolve(LOST + loss.firstNs()));
+  }
+
+  /**
+   * A child that cannot even make a mark writes a new number into {@code drops} at each drop. This
+   * gives that number, or 0 if the cluster has been told of it.
+   */
+  long unmarkedLoss() throws IOException {
+    ByteBuffer words = ByteBuffer.wrap(Files.readAllBytes(path.resolve(DROPS)));
+    boolean isNew =
+        words.limit() > TOLD_LOSS_AT && words.getLong(LOSS_AT) != words.getLong(TOLD_LOSS_AT);
+    return isNew ? words.getLong(LOSS_AT) : 0;
+  }
+
+  /** It writes in place, which needs no room. */
+  void noteTold(long unmarkedLoss) throws IOException {
+    try (FileChannel file = FileChannel.open(path.resolve(DROPS), WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, unmarkedLoss), TOLD_LOSS_AT);
+    }
   }
 
   /** The types that its header does not list, and of which it has dropped events. */

@@ -136,7 +136,7 @@ final class ClientRelay {
    */
   private Next sendBatch(boolean hasEnded) throws IOException, InterruptedException {
     long beforeNs = System.nanoTime();
-    if (!sendMarkedLosses()) {
+    if (!sendMarkedLosses() || !sendUnmarkedLoss()) {
       return Next.SEND_MORE;
     }
     ClientFolder.Drops drops = folder.latestDrops();
@@ -197,6 +197,20 @@ final class ClientRelay {
       folder.unmark(loss);
     }
     return some.size() == all.size();
+  }
+
+  /** Returns whether none is left. */
+  private boolean sendUnmarkedLoss() throws IOException, InterruptedException {
+    long loss = folder.unmarkedLoss();
+    if (loss != 0) {
+      BatchDraft draft = confirmedDraft();
+      draft.loseSomeSince(unknownFromNs);
+      if (!send(draft.toBatch(log(), position, position, 0, false))) {
+        return false;
+      }
+      folder.noteTold(loss);
+    }
+    return true;
   }
 
   /** Waits briefly, since it must go on giving signs of life. */

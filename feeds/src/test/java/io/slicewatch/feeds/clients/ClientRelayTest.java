@@ -127,6 +127,18 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
+  void aChildsLossWithoutAMarkIsAGapOnce() throws Exception {
+    Files.write(folder.resolve("drops"), ByteBuffer.allocate(32).putLong(16, 7).array());
+    killsAgent = batch -> batch.header().closes();
+    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+    killsAgent = _ -> false;
+
+    run();
+
+    assertThat(losses()).hasSize(1).isEqualTo(taken.getFirst().header().losses());
+  }
+
+  @Test
   void neitherAPromiseNorTheEndPassesANewcomer() throws Exception {
     long scannedNs = System.nanoTime();
     newcomers.found(List.of(), scannedNs);

@@ -1,0 +1,66 @@
+// Emits as ClientsInPodsTest asks. Usage: pod.js CASE PREFIX [CLUSTER]
+'use strict';
+
+const assert = require('node:assert');
+const { once } = require('node:events');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { Emitter } = require('../../../../clients/node');
+
+const [name, prefix, cluster] = process.argv.slice(2);
+const emitter = new Emitter(prefix, { events: ['lend', 'give_back'], cluster, bufferBytes: 2 << 20 });
+const lend = (book) => assert(emitter.emit('lend', { book: `${prefix}-${book}` }));
+const giveBack = (book, more) => emitter.emit('give_back', { book: `${prefix}-${book}`, ...more });
+
+const CASES = {
+  nobody() {
+    lend('unheard');
+    const { problem, ...counts } = emitter.stats();
+    assert.deepStrictEqual(counts, { emitted: 1, dropped: 0, watched: false });
+    assert.match(problem, cluster ? /the cluster/ : /no answer from an agent/);
+    assert(!emitter.close(200));
+    new Emitter('unclosed', { events: ['lend'] });
+  },
+
+  async last_request() {
+    ['kept', 'returned'].forEach(lend);
+    console.log('watched');
+    await once(process.stdin, 'data');
+    assert(giveBack('returned'));
+    assert(emitter.close(60000));
+  },
+
+  exit() {
+    process.on('exit', () => lend('kept-at-exit'));
+    lend('kept');
+    process.exit();
+  },
+
+  async overflow() {
+    lend('dropped');
+    console.log('watched');
+    await once(process.stdin, 'data');
+    while (giveBack('filler', { note: 'x'.repeat(10000) }));
+    assert(!giveBack('dropped'));
+    console.log('overflowed');
+    assert(emitter.close(60000));
+  },
+
+  async steady() {
+    let [count, isEnough] = [0, false];
+    process.stdin.once('data', () => (isEnough = true));
+    for (; !isEnough; count++) {
+      lend(count % 20 === 0 ? `kept${count}` : count);
+      assert(giveBack(count));
+      await sleep(2);
+    }
+    assert(emitter.close(60000));
+    console.log(`${Math.ceil(count / 20)} kept`);
+  },
+};
+
+async function main() {
+  assert(name === 'nobody' || (await emitter.waitUntilWatched(60000)));
+  await CASES[name]();
+}
+
+main();

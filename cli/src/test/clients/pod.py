@@ -1,0 +1,77 @@
+"""Emits as ClientsInPodsTest asks. Usage: pod.py CASE PREFIX [CLUSTER]"""
+
+import atexit
+import itertools
+import multiprocessing
+import select
+import sys
+import time
+
+case, prefix, cluster = [*sys.argv[1:], None][:3]
+# This runs after the emitter's own exit handler.
+atexit.register(lambda: case == "exit" and lend("kept-at-exit"))
+
+from slicewatch import Emitter  # noqa: E402
+
+emitter = Emitter(prefix, events=["lend", "give_back"], cluster=cluster, buffer_bytes=2 << 20)
+
+
+def lend(book):
+    assert emitter.emit("lend", {"book": f"{prefix}-{book}"})
+
+
+def give_back(book, **more):
+    return emitter.emit("give_back", {"book": f"{prefix}-{book}", **more})
+
+
+def nobody():
+    lend("unheard")
+    emitted, dropped, watched, problem = emitter.stats()
+    assert (emitted, dropped, watched) == (1, 0, False)
+    assert ("the cluster" if cluster else "no answer from an agent") in problem
+    assert not emitter.close(0.2)
+    globals()["unclosed"] = Emitter("unclosed", events=["lend"])
+
+
+def last_request():
+    lend("kept")
+    lend("returned")
+    print("watched", flush=True)
+    sys.stdin.readline()
+    assert give_back("returned")
+    assert emitter.close(60)
+
+
+def exit():
+    lend("kept")
+    child = multiprocessing.get_context("fork").Process(
+        target=lambda: emitter.wait_until_watched(60) and lend("kept-by-child")
+    )
+    child.start()
+    child.join()
+
+
+def overflow():
+    lend("dropped")
+    print("watched", flush=True)
+    sys.stdin.readline()
+    while give_back("filler", note="x" * 10000):
+        pass
+    assert not give_back("dropped")
+    print("overflowed", flush=True)
+    assert emitter.close(60)
+
+
+def steady():
+    for count in itertools.count():
+        lend(f"kept{count}" if count % 20 == 0 else count)
+        assert give_back(count)
+        if select.select([sys.stdin], [], [], 0)[0]:
+            break
+        time.sleep(0.002)
+    assert emitter.close(60)
+    print(f"{count // 20 + 1} kept")
+
+
+assert case == "nobody" or emitter.wait_until_watched(60)
+globals()[case]()

@@ -1,0 +1,101 @@
+// A buffer in memory, for an emitter that has no agent. A worker thread relays it to the cluster,
+// so a busy event loop holds no rule up, and the rest can be sent while the process exits.
+'use strict';
+
+const crypto = require('node:crypto');
+const path = require('node:path');
+const { MessageChannel, Worker, receiveMessageOnPort } = require('node:worker_threads');
+const { parseAddresses, readCredentials } = require('./cluster');
+const { WORDS, sizeOf } = require('./shared');
+
+/** One incarnation of a source. */
+class DirectSpool {
+  constructor({ bufferBytes, warn, ...settings }) {
+    // It travels as a JSON number.
+    this.incarnation = crypto.randomBytes(8).readBigUInt64BE() >> 11n;
+    this.types = new Set(settings.events);
+    this.offset = settings.offset;
+    this.bufferBytes = BigInt(bufferBytes);
+    this.writtenBytes = 0n;
+    this.warn = warn;
+    this.lastProblem = '';
+    this.words = new BigInt64Array(new SharedArrayBuffer(8 * Object.keys(WORDS).length));
+    const { port1, port2: port } = new MessageChannel();
+    this.port = port1.on('message', (news) => this.hear(news));
+    this.port.unref();
+    const workerData = { ...settings, incarnation: Number(this.incarnation), words: this.words, port };
+    new Worker(path.join(__dirname, 'relay.js'), { workerData, transferList: [port], execArgv: [] })
+      .on('error', (error) => this.hear({ problem: `has lost the thread that sends: ${error.message}` }))
+      .unref();
+  }
+
+  hear({ problem = this.lastProblem, warning }) {
+    this.lastProblem = problem;
+    if (warning) {
+      this.warn(warning);
+    }
+  }
+
+  clusterTimeNs(momentNs) {
+    return momentNs + Atomics.load(this.offset, 0);
+  }
+
+  append(momentNs, timeNs, json) {
+    if (this.writtenBytes - Atomics.load(this.words, WORDS.sentBytes) >= this.bufferBytes) {
+      return false;
+    }
+    this.writtenBytes += BigInt(sizeOf(json));
+    this.port.postMessage({ momentNs, timeNs, json });
+    return true;
+  }
+
+  drop(momentNs, type) {
+    if (typeof type === 'string' && !this.types.has(type) && /^[A-Za-z]\w{0,511}$/.test(type)) {
+      this.types.add(type);
+      this.port.postMessage({ type });
+    }
+    if (Atomics.load(this.words, WORDS.lastDropNs) <= Atomics.load(this.words, WORDS.toldNs)) {
+      Atomics.store(this.words, WORDS.firstDropNs, momentNs);
+    }
+    Atomics.store(this.words, WORDS.lastDropNs, momentNs);
+  }
+
+  isIntact() {
+    return true;
+  }
+
+  isWatched() {
+    return Atomics.load(this.words, WORDS.watched) !== 0n;
+  }
+
+  problem() {
+    for (let news; (news = receiveMessageOnPort(this.port)); ) {
+      this.hear(news.message);
+    }
+    return this.lastProblem || (this.isWatched() ? '' : 'has had no answer from the cluster');
+  }
+
+  /** Sends the rest and closes the source. Gives what kept it from that, if anything did. */
+  finish(timeoutMs) {
+    Atomics.store(this.words, WORDS.closed, 1n);
+    Atomics.notify(this.words, WORDS.closed);
+    const hasEnded = Atomics.wait(this.words, WORDS.ended, 0n, timeoutMs) !== 'timed-out';
+    const problem = this.problem() || 'is still waiting for the cluster';
+    return hasEnded ? '' : problem;
+  }
+}
+
+/** Checks the settings, and returns what starts an incarnation. */
+function directSpools(cluster, credentials, settings) {
+  const seeds = parseAddresses(cluster);
+  const chosen = credentials || process.env.SLICEWATCH_CREDENTIALS;
+  const file = chosen && path.resolve(chosen);
+  if (file) {
+    readCredentials(file);
+  }
+  const offset = new BigInt64Array(new SharedArrayBuffer(8));
+  offset[0] = BigInt(Date.now()) * 1000000n - process.hrtime.bigint();
+  return () => new DirectSpool({ ...settings, seeds, credentials: file, offset });
+}
+
+module.exports = { directSpools };

@@ -1,0 +1,204 @@
+// The worker thread of an emitter that has no agent. It gives events their error bounds, and sends
+// each batch until the cluster has it.
+'use strict';
+
+const os = require('node:os');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { receiveMessageOnPort, workerData } = require('node:worker_threads');
+const { Caller, span } = require('./cluster');
+const { WORDS, sizeOf } = require('./shared');
+const { latest } = require('./tags');
+
+const PROMISE_EVERY_MS = 200;
+const RETRY_PAUSE_MS = 100;
+const BATCH_BYTES = 256 << 10;
+// The most that a tag may put an event ahead, and the widest error bound that is no gap.
+const SECOND_NS = 1000000000n;
+// A batch has one bound, so an event whose own is wider by over this starts another.
+const SHARED_ERROR_NS = 5000000n;
+const WIDE_READING_NS = 250000000n;
+const MOST_READINGS = 8;
+
+const { source, incarnation, events, seeds, credentials, offset, words, port } = workerData;
+
+/** Writes JSON in which a BigInt keeps all its digits. */
+function exactly(value) {
+  if (Array.isArray(value)) {
+    return `[${value.map(exactly)}]`;
+  } else if (typeof value === 'object') {
+    return `{${Object.entries(value).map(([name, member]) => `"${name}":${exactly(member)}`)}}`;
+  }
+  return typeof value === 'bigint' ? String(value) : JSON.stringify(value);
+}
+
+function encode(header, records) {
+  const text = Buffer.from(exactly(header));
+  const batch = Buffer.alloc(records.reduce((sum, { bytes }) => sum + 12 + bytes.length, 4 + text.length));
+  let at = batch.writeInt32BE(text.length) + text.copy(batch, 4);
+  for (const { timeNs, bytes } of records) {
+    at = batch.writeInt32BE(bytes.length, batch.writeBigInt64BE(timeNs, at));
+    at += bytes.copy(batch, at);
+  }
+  return batch;
+}
+
+class Relay {
+  caller = new Caller(seeds, credentials);
+  log = { name: source, incarnation, types: events, delayNs: 0, host: os.hostname() };
+  /** Each event has the readings of the clock that were taken before and after it. */
+  backlog = [];
+  position = 0;
+  promiseNs = 0n;
+  collectedNs = 0n;
+  problem = '';
+
+  async run() {
+    // A thread's first call is slow, and so says little of the time.
+    await this.untilAnswered(() => this.caller.readClock());
+    for (let hasEnded = false; !hasEnded; ) {
+      const dueMs = performance.now() + PROMISE_EVERY_MS;
+      hasEnded = await this.sendNext();
+      Atomics.wait(words, WORDS.closed, 0n, this.backlog.length ? 0 : dueMs - performance.now());
+    }
+    Atomics.store(words, WORDS.ended, 1n);
+    Atomics.notify(words, WORDS.ended);
+    this.caller.close();
+  }
+
+  /** Returns whether that closed the source. */
+  async sendNext() {
+    const isClosed = Atomics.load(words, WORDS.closed) !== 0n;
+    const { allAfterNs, losses } = await this.collect();
+    const { records, errorNs, size } = this.takeBatch();
+    const [next] = this.backlog;
+    const restAfterNs = next ? span(next.readings, next.momentNs)[0] - 1n : allAfterNs;
+    this.promiseNs = latest(this.promiseNs, restAfterNs < allAfterNs ? restAfterNs : allAfterNs);
+    const closes = isClosed && !next;
+    await this.deliver({ records, losses }, errorNs, closes);
+    Atomics.add(words, WORDS.sentBytes, BigInt(size));
+    this.report('');
+    Atomics.store(words, WORDS.watched, 1n);
+    return closes;
+  }
+
+  /** Takes what has been emitted. Gives a time that all else is after, and the drops. */
+  async collect() {
+    const cutNs = process.hrtime.bigint();
+    const lastNs = Atomics.load(words, WORDS.lastDropNs);
+    const firstNs = Atomics.load(words, WORDS.firstDropNs);
+    const hasDrops = lastNs > Atomics.exchange(words, WORDS.toldNs, lastNs);
+    const readings = [];
+    for (let received; (received = receiveMessageOnPort(port)); ) {
+      const { type, momentNs, timeNs, json } = received.message;
+      if (type) {
+        this.log.types.push(type);
+      } else {
+        // If it was stamped before the last collection, its emit was still under way then.
+        this.backlog.push({ momentNs: latest(momentNs, this.collectedNs), timeNs, json, readings });
+      }
+    }
+    const after = await this.readClock();
+    readings.push(this.reading ?? after, after);
+    this.reading = after;
+    const untilNs = span(readings, latest(lastNs, this.collectedNs))[1] + SECOND_NS;
+    const losses = hasDrops ? [{ cause: 'OVERFLOW', fromNs: span(readings, firstNs)[0], untilNs }] : [];
+    this.collectedNs = cutNs;
+    return { allAfterNs: span(readings, cutNs)[0] - 1n, losses };
+  }
+
+  /** Gives times and events, their error bound, and their size in the buffer. */
+  takeBatch() {
+    const records = [];
+    let [firstErrorNs, errorNs, size, batchBytes] = [0n, 0n, 0, 0];
+    for (const event of this.backlog) {
+      const [earliestNs, latestNs] = span(event.readings, event.momentNs);
+      // Until the first reading it goes by the wall clock, which may be anything.
+      const isPlausible = event.timeNs >= earliestNs - SECOND_NS && event.timeNs <= latestNs + SECOND_NS;
+      const timeNs = latest(isPlausible ? event.timeNs : (earliestNs + latestNs) / 2n, this.promiseNs + 1n);
+      const ownNs = latest(timeNs - earliestNs, latestNs - timeNs);
+      const isUnlike = ownNs > 2n * firstErrorNs + SHARED_ERROR_NS || ownNs > SECOND_NS !== errorNs > SECOND_NS;
+      if (records.length && (isUnlike || batchBytes >= BATCH_BYTES)) {
+        break;
+      }
+      firstErrorNs = records.length ? firstErrorNs : ownNs;
+      errorNs = latest(errorNs, ownNs);
+      records.push({ timeNs, bytes: Buffer.from(event.json) });
+      size += sizeOf(event.json);
+      batchBytes += records.at(-1).bytes.length;
+    }
+    this.backlog.splice(0, records.length);
+    return { records, errorNs, size };
+  }
+
+  async deliver({ records, losses }, errorNs, closes) {
+    const { log, promiseNs } = this;
+    const next = this.position + records.length;
+    for (let from = this.position; ; ) {
+      const batch = encode({ log, from, next, errorNs, promiseNs, mostImpliedNs: 0, losses, closes }, records);
+      const receipt = await this.untilAnswered(() => this.caller.relay(batch), records.length > 0);
+      if (receipt?.position === next) {
+        this.position = next;
+        return this.warnOf(receipt);
+      } else if (receipt) {
+        // The lane was restored from an old copy, and what it lacks is not kept here.
+        from = receipt.position;
+      } else {
+        port.postMessage({ warning: "dropped events that are too large for the nodes' memory" });
+      }
+      const untilNs = process.hrtime.bigint() + Atomics.load(offset, 0) + SECOND_NS;
+      [records, losses] = [[], [{ cause: 'OVERFLOW', fromNs: 0, untilNs }]];
+    }
+  }
+
+  warnOf(receipt) {
+    if (receipt.malformed) {
+      port.postMessage({ warning: `has wrong events, which are gaps: ${receipt.problem}` });
+    }
+    if (receipt.refused) {
+      port.postMessage({ warning: 'has events that are late or over 1 s ahead, which are gaps' });
+    }
+  }
+
+  /** A wide reading would make a gap, so other nodes are asked before one is used. */
+  async readClock() {
+    let reading = await this.untilAnswered(() => this.caller.readClock());
+    for (let taken = 1; taken < MOST_READINGS && reading.highNs - reading.lowNs > WIDE_READING_NS; taken++) {
+      // A node's first reading also spans the making of the connection.
+      if (taken % 2 === 0) {
+        this.caller.turnToNext();
+      }
+      reading = await this.untilAnswered(() => this.caller.readClock());
+    }
+    const offsetNs = Atomics.load(offset, 0);
+    if (offsetNs < reading.lowNs || offsetNs > reading.highNs) {
+      Atomics.store(offset, 0, (reading.lowNs + reading.highNs) / 2n);
+    }
+    return reading;
+  }
+
+  /** Gives null if the request can shrink, and is too large. */
+  async untilAnswered(call, canShrink = false) {
+    for (;;) {
+      try {
+        return await call();
+      } catch (failure) {
+        this.report(`is waiting for the cluster: ${failure.message}`);
+        if (canShrink && failure.status === 413) {
+          return null;
+        }
+      }
+      if (this.caller.failures % this.caller.nodes.length === 0) {
+        await sleep(RETRY_PAUSE_MS);
+      }
+    }
+  }
+
+  report(problem) {
+    if (problem !== this.problem) {
+      this.problem = problem;
+      port.postMessage({ problem });
+    }
+  }
+}
+
+new Relay().run();

@@ -1,0 +1,10 @@
+// What an emitter without an agent shares with its worker thread.
+'use strict';
+
+/** Places in an array of 64-bit words. The emitter writes the first three, and the worker the rest. */
+const WORDS = { firstDropNs: 0, lastDropNs: 1, closed: 2, toldNs: 3, sentBytes: 4, watched: 5, ended: 6 };
+
+/** What an event takes in the buffer. */
+const sizeOf = (json) => json.length + 200;
+
+module.exports = { WORDS, sizeOf };

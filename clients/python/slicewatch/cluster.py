@@ -1,0 +1,145 @@
+"""Calls a cluster's nodes over HTTP, for an emitter that has no agent."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import re
+import ssl
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+_ADDRESS = re.compile(r"(\[[0-9A-Za-z:.%]+]|[^\s:/\[\]]+):[0-9]{1,5}")
+_TIME_TIMEOUT_S = 0.5
+_BATCH_TIMEOUT_S = 1.5
+# A monotonic clock may gain or lose one part in this many against the cluster's.
+_DRIFT = 800
+
+
+class Reading(NamedTuple):
+    """The least and the most by which the cluster's time was ahead of a monotonic moment."""
+
+    moment_ns: int
+    low_ns: int
+    high_ns: int
+
+    def span(self, later: Reading, moment_ns: int) -> tuple[int, int]:
+        """Gives the earliest and latest time of a moment between two readings."""
+        lows, highs = [], []
+        for reading in (self, later):
+            drift_ns = abs(moment_ns - reading.moment_ns) // _DRIFT
+            lows.append(reading.low_ns - drift_ns)
+            highs.append(reading.high_ns + drift_ns)
+        return moment_ns + min(lows), moment_ns + max(highs)
+
+
+class Unanswered(Exception):
+    """A call that may be made again. `status` is the node's, or 0 if it gave none."""
+
+    def __init__(self, problem: str, status: int):
+        super().__init__(problem)
+        self.status = status
+
+
+class Cluster:
+    """What all incarnations of one emitter know of their cluster."""
+
+    def __init__(self, addresses: str, credentials: str | os.PathLike[str] | None):
+        self.seeds = [address.strip() for address in addresses.split(",")]
+        if not all(_ADDRESS.fullmatch(address) for address in self.seeds):
+            raise ValueError("cluster must be HOST:PORT, or several with commas between")
+        self.nodes = self.seeds
+        self.node = self.seeds[0]
+        self.offset_ns = time.time_ns() - time.monotonic_ns()
+        chosen = credentials or os.environ.get("SLICEWATCH_CREDENTIALS")
+        self._credentials = Path(chosen).absolute() if chosen else None
+        self.login()
+
+    def login(self) -> tuple[str, ssl.SSLContext] | None:
+        """Reads the credentials anew, so that a token can be replaced without a restart."""
+        if not self._credentials:
+            return None
+        text = self._credentials.read_text("ascii", "ignore")
+        token = re.search(r"^token=([!-~]+)\s*$", text, re.MULTILINE)
+        certificate_at = text.find("-----BEGIN CERTIFICATE-----")
+        if not token or certificate_at < 0:
+            raise ValueError(f"{self._credentials} needs a line token=... and a certificate")
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        # Only the cluster's own certificate is trusted, and that proves more than a name does.
+        context.check_hostname = False
+        context.load_verify_locations(cadata=text[certificate_at:])
+        return token[1], context
+
+
+class Caller:
+    """One thread's connection. After a failure it turns to the next node."""
+
+    def __init__(self, cluster: Cluster):
+        self._cluster = cluster
+        self._node = cluster.node
+        self._connection: http.client.HTTPConnection | None = None
+        self._headers: dict[str, str] = {}
+        self._failures = 0
+
+    def read_clock(self) -> Reading:
+        asked_ns, now = self._call("/v1/time", None, _TIME_TIMEOUT_S)
+        answered_ns = time.monotonic_ns()
+        error_ns = now["error_ns"] + (answered_ns - asked_ns) // _DRIFT
+        return Reading(
+            asked_ns, now["time_ns"] - error_ns - answered_ns, now["time_ns"] + error_ns - asked_ns
+        )
+
+    def relay(self, batch: bytes) -> dict[str, Any]:
+        return self._call("/v1/relay", batch, _BATCH_TIMEOUT_S)[1]
+
+    def _call(self, path: str, body: bytes | None, timeout_s: float) -> tuple[int, dict[str, Any]]:
+        """Gives the moment of the request, and the answer."""
+        status = 0
+        timeout_s *= 1 << min(3, self._failures // len(self._cluster.nodes))
+        try:
+            connection = self._connect(timeout_s)
+            asked_ns = time.monotonic_ns()
+            connection.request("POST" if body else "GET", path, body, self._headers)
+            response = connection.getresponse()
+            status = response.status
+            answer = json.loads(response.read())
+            if status != 200 or ("position" if body else "time_ns") not in answer:
+                raise ValueError(answer.get("error", "it is not a Slicewatch node"))
+        except Exception as error:
+            problem = f"{self._node}: {error}"
+            self._failures += 1
+            self.turn_to_next()
+            raise Unanswered(problem, status) from error
+        self._failures = 0
+        self._cluster.node = self._node
+        if named := response.getheader("Slicewatch-Nodes"):
+            self._cluster.nodes = list(dict.fromkeys(self._cluster.seeds + named.split(",")))
+        return asked_ns, answer
+
+    def _connect(self, timeout_s: float) -> http.client.HTTPConnection:
+        if not (self._connection and self._connection.sock):
+            if login := self._cluster.login():
+                self._headers = {"Authorization": f"Bearer {login[0]}"}
+                self._connection = http.client.HTTPSConnection(self._node, context=login[1])
+            else:
+                self._connection = http.client.HTTPConnection(self._node)
+            self._connection.timeout = timeout_s
+            self._connection.connect()
+        self._connection.sock.settimeout(timeout_s)
+        return self._connection
+
+    def turn_to_next(self) -> None:
+        self.close()
+        nodes = self._cluster.nodes
+        index = nodes.index(self._node) + 1 if self._node in nodes else 0
+        self._node = nodes[index % len(nodes)]
+
+    def close(self) -> None:
+        connection, self._connection = self._connection, None
+        try:
+            if connection:
+                connection.close()
+        except OSError:
+            pass

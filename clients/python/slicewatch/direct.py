@@ -1,0 +1,268 @@
+"""A buffer in memory, and a thread that relays it to the cluster as an agent would."""
+
+from __future__ import annotations
+
+import json
+import re
+import secrets
+import socket
+import struct
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from .cluster import Caller, Cluster, Reading, Unanswered
+
+_PROMISE_EVERY_S = 0.2
+_RETRY_PAUSE_S = 0.1
+_BATCH_BYTES = 256 << 10
+# What an event takes in the buffer, beside its JSON.
+_OVERHEAD_BYTES = 200
+# The most that a tag may put an event ahead, and the widest error bound that is no gap.
+_SECOND_NS = 1_000_000_000
+# A batch has one bound, so an event whose own is wider by over this starts another.
+_SHARED_ERROR_NS = 5_000_000
+_WIDE_READING_NS = 250_000_000
+_MOST_READINGS = 8
+
+_Answer = TypeVar("_Answer")
+
+
+class _Event(NamedTuple):
+    moment_ns: int
+    time_ns: int
+    json: bytes
+
+
+class DirectSpool:
+    """One incarnation of a source. Each field has one writer, so no signal can find a lock held."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        source: str,
+        events: list[str],
+        buffer_bytes: int,
+        warn: Callable[[str], None],
+    ):
+        self.incarnation = secrets.randbits(63)
+        self.cluster = cluster
+        self.source = source
+        self.warn = warn
+        self.types = list(events)
+        self.events: deque[_Event] = deque()
+        self.drops = (0, 0)
+        self.is_closed = False
+        self._buffer_bytes = buffer_bytes
+        self._written_bytes = 0
+        self._relay = _Relay(self)
+        self._thread = threading.Thread(target=self._relay.run, name="slicewatch", daemon=True)
+        try:
+            self._thread.start()
+        except RuntimeError as error:
+            # Python starts none once it is exiting. The close then does the sending.
+            self._relay.problem = f"cannot start the thread that sends: {error}"
+
+    def is_intact(self) -> bool:
+        return not self.is_closed
+
+    def cluster_time_ns(self, moment_ns: int) -> int:
+        return moment_ns + self.cluster.offset_ns
+
+    def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
+        if self._written_bytes - self._relay.sent_bytes >= self._buffer_bytes:
+            return False
+        self._written_bytes += len(event) + _OVERHEAD_BYTES
+        self.events.append(_Event(moment_ns, time_ns, event))
+        return True
+
+    def drop(self, moment_ns: int, event: str) -> None:
+        if isinstance(event, str) and re.fullmatch("[A-Za-z][A-Za-z0-9_]{0,511}", event):
+            self.types = self.types if event in self.types else [*self.types, event]
+        first_ns, last_ns = self.drops
+        self.drops = (first_ns if last_ns > self._relay.told_ns else moment_ns, moment_ns)
+
+    def is_watched(self) -> bool:
+        return self._relay.is_watched
+
+    def problem(self) -> str:
+        unheard = "" if self.is_watched() else "has had no answer from the cluster"
+        return self._relay.problem or unheard
+
+    def finish(self, timeout_s: float) -> str:
+        """Sends the rest and closes the source. Gives what kept it from that, if anything did."""
+        if not self.is_closed:
+            self.is_closed = True
+            self._relay.pause.release()
+        if self._thread.ident is None:
+            self._relay.run(time.monotonic() + timeout_s)
+        else:
+            self._thread.join(timeout_s)
+        if self._relay.has_ended:
+            return ""
+        return self.problem() or "is still waiting for the cluster"
+
+
+class _Relay:
+    """Gives events their error bounds, and sends each batch until the cluster has it."""
+
+    def __init__(self, spool: DirectSpool):
+        self.sent_bytes = 0
+        self.told_ns = 0
+        self.is_watched = False
+        self.has_ended = False
+        self.problem = ""
+        # Releasing it ends the pause between two batches.
+        self.pause = threading.Lock()
+        self.pause.acquire()
+        self._spool = spool
+        self._caller = Caller(spool.cluster)
+        self._deadline_s = float("inf")
+        self._reading: Reading | None = None
+        # Each event has the readings that were taken before and after it.
+        self._backlog: deque[tuple[_Event, Reading, Reading]] = deque()
+        self._position = 0
+        self._promise_ns = 0
+        self._collected_ns = 0
+
+    def run(self, deadline_s: float = float("inf")) -> None:
+        self._deadline_s = deadline_s
+        try:
+            while not self.has_ended:
+                due_s = time.monotonic() + _PROMISE_EVERY_S
+                self._send_next()
+                if not self._backlog and not self._spool.is_closed:
+                    self.pause.acquire(timeout=max(0, due_s - time.monotonic()))
+        except Unanswered:
+            pass
+        finally:
+            self._caller.close()
+
+    def _send_next(self) -> None:
+        is_closed = self._spool.is_closed
+        promise_ns, losses = self._collect()
+        records, error_ns, size = self._take_batch()
+        if self._backlog:
+            event, before, after = self._backlog[0]
+            promise_ns = min(promise_ns, before.span(after, event.moment_ns)[0] - 1)
+        self._promise_ns = max(self._promise_ns, promise_ns)
+        closes = is_closed and not self._backlog
+        self._deliver(records, error_ns, losses, closes)
+        self.sent_bytes += size
+        self.is_watched = True
+        self.problem = ""
+        self.has_ended = closes
+
+    def _collect(self) -> tuple[int, list[tuple[int, int]]]:
+        """Takes what has been emitted. Gives a time that all else is after, and the drops."""
+        spool, cut_ns = self._spool, time.monotonic_ns()
+        events = [spool.events.popleft() for _ in range(len(spool.events))]
+        first_ns, last_ns = spool.drops
+        has_drops, self.told_ns = last_ns > self.told_ns, last_ns
+        after = self._read_clock()
+        before, self._reading = self._reading or after, after
+        for event in events:
+            # If it was stamped before the last collection, its emit was still under way then.
+            moment_ns = max(event.moment_ns, self._collected_ns)
+            self._backlog.append((_Event(moment_ns, event.time_ns, event.json), before, after))
+        until_ns = before.span(after, max(last_ns, self._collected_ns))[1] + _SECOND_NS
+        losses = [(before.span(after, first_ns)[0], until_ns)] if has_drops else []
+        self._collected_ns = cut_ns
+        return before.span(after, cut_ns)[0] - 1, losses
+
+    def _take_batch(self) -> tuple[list[tuple[int, bytes]], int, int]:
+        """Gives times and events, their error bound, and their size in the buffer."""
+        records: list[tuple[int, bytes]] = []
+        first_error_ns = error_ns = size = 0
+        while self._backlog and size < _BATCH_BYTES:
+            event, before, after = self._backlog[0]
+            earliest_ns, latest_ns = before.span(after, event.moment_ns)
+            time_ns = event.time_ns
+            # Until the first reading it goes by the wall clock, which may be anything.
+            if not earliest_ns - _SECOND_NS <= time_ns <= latest_ns + _SECOND_NS:
+                time_ns = (earliest_ns + latest_ns) // 2
+            time_ns = max(time_ns, self._promise_ns + 1)
+            own_ns = max(time_ns - earliest_ns, latest_ns - time_ns)
+            is_wider = own_ns > 2 * first_error_ns + _SHARED_ERROR_NS
+            if records and (is_wider or (own_ns > _SECOND_NS) != (error_ns > _SECOND_NS)):
+                break
+            first_error_ns = first_error_ns if records else own_ns
+            error_ns = max(error_ns, own_ns)
+            size += len(event.json) + _OVERHEAD_BYTES
+            records.append((time_ns, event.json))
+            self._backlog.popleft()
+        return records, error_ns, size
+
+    def _deliver(
+        self,
+        records: list[tuple[int, bytes]],
+        error_ns: int,
+        losses: list[tuple[int, int]],
+        closes: bool,
+    ) -> None:
+        start, end = self._position, self._position + len(records)
+        while True:
+            header = {
+                "log": {
+                    "name": self._spool.source,
+                    "incarnation": self._spool.incarnation,
+                    "types": self._spool.types,
+                    "delayNs": 0,
+                    "host": socket.gethostname(),
+                },
+                "from": start,
+                "next": end,
+                "errorNs": error_ns,
+                "promiseNs": self._promise_ns,
+                "mostImpliedNs": 0,
+                "losses": [{"cause": "OVERFLOW", "fromNs": a, "untilNs": b} for a, b in losses],
+                "closes": closes,
+            }
+            text = json.dumps(header).encode()
+            batch = struct.pack(">i", len(text)) + text
+            batch += b"".join(struct.pack(">qi", ns, len(event)) + event for ns, event in records)
+            try:
+                receipt = self._until_answered(lambda: self._caller.relay(batch), bool(records))
+            except Unanswered as refusal:
+                if refusal.status != 413 or not records:
+                    raise
+                self._spool.warn("dropped events that are too large for the nodes' memory")
+            else:
+                if receipt["position"] == end:
+                    break
+                # The lane was restored from an old copy, and what it lacks is not kept here.
+                start = receipt["position"]
+            now_ns = self._spool.cluster_time_ns(time.monotonic_ns())
+            records, losses = [], [(0, now_ns + _SECOND_NS)]
+        self._position = end
+        if receipt.get("malformed"):
+            self._spool.warn(f"has wrong events, which are gaps: {receipt.get('problem')}")
+        if receipt.get("refused"):
+            self._spool.warn("has events that are late or over 1 s ahead, which are gaps")
+
+    def _read_clock(self) -> Reading:
+        """A wide reading would make a gap, so other nodes are asked before one is used."""
+        for _ in range(_MOST_READINGS):
+            reading = self._until_answered(self._caller.read_clock)
+            if reading.high_ns - reading.low_ns <= _WIDE_READING_NS:
+                break
+            self._caller.turn_to_next()
+        cluster = self._spool.cluster
+        if not reading.low_ns <= cluster.offset_ns <= reading.high_ns:
+            cluster.offset_ns = (reading.low_ns + reading.high_ns) // 2
+        return reading
+
+    def _until_answered(self, call: Callable[[], _Answer], can_shrink: bool = False) -> _Answer:
+        failures = 0
+        while True:
+            try:
+                return call()
+            except Unanswered as failure:
+                self.problem = f"is waiting for the cluster: {failure}"
+                if (can_shrink and failure.status == 413) or time.monotonic() > self._deadline_s:
+                    raise
+            failures += 1
+            if failures % len(self._spool.cluster.nodes) == 0:
+                time.sleep(_RETRY_PAUSE_S)

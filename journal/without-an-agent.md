@@ -1,0 +1,32 @@
+# Python and Node without an agent
+
+## The problem
+
+The agent is a JVM of 100 MB on each host, or in each pod. Where nobody had started one, events went nowhere ([W20](bugs/W20-no-agent.md)). Plain posts
+were the only other way, and they have no promises.
+
+## Options
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The emitter starts an agent | It needs Java in the image, and dies with the pod all the same |
+| Fall back to `SLICEWATCH_CLUSTER` when no agent answers | An agent that is only restarting would then share a source with its emitter. The two ways also differ in what a kill does, so the choice is the user's |
+| Numbered posts to `/v1/events` | One wrong event refuses the whole post, a full buffer cannot be told as a stretch, and names follow the rules' `from` |
+| A thread that relays the same files | It needs a writable folder, and most of the agent again in two languages |
+| **A thread that relays a buffer in memory to `/v1/relay`** | Chosen. To the cluster it is an agent's log, so no node changed |
+
+With one sender for a log, a batch is simply repeated until it is answered, and its end can travel with its last events.
+
+**Time.** Each round collects the events, reads the cluster's clock, and sends. An event's bound is the envelope of the readings before and after it, with drift. That
+is wider than the Java emitter's, which narrows each reading by the other, but it covers a suspension or a jump in five lines. Java's takes over 300.
+
+**Node uses a worker thread.** On the event loop, a busy application would hold up every rule, a reading would be as wide as the loop's delay, and nothing
+could be sent after `process.exit()`. The main thread can block on a worker.
+
+**Exit.** Other exit handlers may emit after the source has closed. Each such event gets an incarnation that is opened, filled and closed before `emit` returns.
+
+## What it costs
+
+A killed process loses its buffer, and is a silent source until it is retired. So the agent stays the default.
