@@ -48,7 +48,8 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String addresses = String.join(",", cluster.endpoints());
-    SpoolAgent spools = SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
+    SpoolAgent spools =
+        SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
     System.err.println("watching for the spools of dead processes");
     boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
     ClientAgent clients =

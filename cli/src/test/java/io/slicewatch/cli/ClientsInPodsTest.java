@@ -91,7 +91,8 @@ class ClientsInPodsTest {
   void itLeavesALiveSourceOpenAndGivesWayToItsSuccessor() throws IOException {
     Process first = startAgent("--drain=5m");
     List<Process> pods = startPods("steady", "handed");
-    eventually(() -> verdicts("handed").toString(), all -> all.contains("py") && all.contains("js"));
+    eventually(
+        () -> verdicts("handed").toString(), all -> all.contains("py") && all.contains("js"));
     tellToStop(first);
 
     Process second = startAgent("--drain=100ms");
@@ -161,7 +162,8 @@ class ClientsInPodsTest {
   @Order(Order.DEFAULT + 2)
   void withoutAnAgentVerdictsAreExactThroughTheLossOfTheOnlyNodeThatWasNamed() throws IOException {
     List<Process> pods = startPods("steady", "direct", cluster.endpoints().getFirst());
-    eventually(() -> verdicts("direct").toString(), all -> all.contains("py") && all.contains("js"));
+    eventually(
+        () -> verdicts("direct").toString(), all -> all.contains("py") && all.contains("js"));
 
     Children.kill(cluster.processes().getFirst());
     int before = verdicts("direct").size();

@@ -190,8 +190,7 @@ public final class Emitter implements AutoCloseable {
   private Function<Totals, Delivery> judge() {
     AtomicLong reported = reportedGaps.get();
     return totals -> {
-      long gaps =
-          totals.dropped() + totals.refused() + recorder.strayCount();
+      long gaps = totals.dropped() + totals.refused() + recorder.strayCount();
       boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
       return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
     };

@@ -15,7 +15,6 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import java.util.List;
