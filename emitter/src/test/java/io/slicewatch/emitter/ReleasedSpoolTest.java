@@ -1,0 +1,33 @@
+package io.slicewatch.emitter;
+
+import static io.slicewatch.emitter.VirtualHost.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
+/** Never replace the stored spool: every later release must adopt it. */
+class ReleasedSpoolTest {
+  /** Its emitter was cut off, emitted at 300 ms and twice at 600 ms, and was killed. */
+  @Test
+  void whatRelease8f41992aLeftIsSentWithItsTimes() throws IOException {
+    VirtualHost host = new VirtualHost(1);
+    try (InputStream in =
+        new GZIPInputStream(getClass().getResourceAsStream("/8f41992a.spool.gz"))) {
+      byte[] bytes = in.readAllBytes();
+      host.allocate(bytes.length, 0).buffer().put(0, bytes);
+    }
+    host.run(700);
+    host.killAndAdopt();
+    host.run(2000);
+
+    assertThat(host.lane.only().texts())
+        .containsExactly("sealed 1", "stamped 1 00000000000000010000000000000002", "OVERFLOW lost");
+    assertThat(host.lane.only().records)
+        .map(record -> (record.timeNs() - VirtualHost.EPOCH_NS + MS) / (10 * MS))
+        .containsExactly(30L, 60L, 60L);
+    assertThat(host.spools).isEmpty();
+  }
+}
