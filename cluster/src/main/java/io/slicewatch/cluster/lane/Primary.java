@@ -114,7 +114,7 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(draft.state(), gaps, clock, majority, newLane);
+    watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
     registry = new Registry(draft, watch, gaps);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new Intake(draft, watch, gaps, ruleFrontiers);

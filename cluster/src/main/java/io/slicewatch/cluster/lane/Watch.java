@@ -1,6 +1,9 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.node.Reconnections;
+import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.wire.Protocol;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +16,8 @@ import java.util.TreeMap;
  * source that falls behind the others is overdue, and holds back only the types that it declared.
  *
  * <p>Silence is measured on a clock of its own, which runs only while the lane commits and hears a
- * {@link Majority}. A pause, an outage or a split of the cluster therefore counts against no
- * source.
+ * {@link Majority}, and its node has no sources waiting to be heard. A pause, an outage, a split of
+ * the cluster or another lane's failover therefore counts against no source.
  */
 final class Watch {
   /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
@@ -47,6 +50,8 @@ final class Watch {
   /** Silence is logged in these steps, and a new primary gives every source one more to find it. */
   private static final long SILENCE_STEP_NS = 5_000_000_000L;
 
+  private final Context context;
+  private final Reconnections reconnections;
   private final LaneState state;
   private final SourceGaps gaps;
   private final ClusterClock clock;
@@ -54,12 +59,13 @@ final class Watch {
   private long listenedNs;
   private long lastCommitNs;
   private long frozenUntilNs;
-  private long reconnectingUntilNs;
 
-  Watch(LaneState state, SourceGaps gaps, ClusterClock clock, Majority majority, boolean newLane) {
+  Watch(Context context, NodeServices services, LaneState state, SourceGaps gaps, Majority majority, boolean newLane) {
+    this.context = context;
+    this.reconnections = services.reconnections();
     this.state = state;
     this.gaps = gaps;
-    this.clock = clock;
+    this.clock = services.clock();
     this.majority = majority;
     this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
@@ -78,7 +84,8 @@ final class Watch {
     long inTouchNs = majority.heardNs();
     long sinceNs = inTouchNs - lastCommitNs;
     if (sinceNs <= OUTAGE_NS) {
-      listenedNs += nowNs < reconnectingUntilNs ? 0 : Math.max(0, sinceNs);
+      boolean sourcesMayWait = reconnections.areExpected(nowNs) || context.keepsClientsWaiting();
+      listenedNs += sourcesMayWait ? 0 : Math.max(0, sinceNs);
     } else {
       long waitNs = sinceNs <= FAILOVER_NS ? WAIT_AFTER_FAILOVER_NS : WAIT_AFTER_OUTAGE_NS;
       frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
@@ -88,14 +95,14 @@ final class Watch {
 
   /** The cluster had no room for some source, and cannot tell which. So it blames none for now. */
   void sourceWasKeptOut() {
-    reconnectingUntilNs = Math.max(reconnectingUntilNs, clock.nowNs() + KEPT_OUT_NS);
+    reconnections.expectUntil(clock.nowNs() + KEPT_OUT_NS);
   }
 
   /** The source is alive and has moved on, so the lane waits for it again. */
   void heard(Source source) {
     if (source.awaitsReconnect) {
       source.awaitsReconnect = false;
-      reconnectingUntilNs = Math.max(reconnectingUntilNs, clock.nowNs() + RECONNECTING_NS);
+      reconnections.expectUntil(clock.nowNs() + RECONNECTING_NS);
     }
     source.heardAtNs = listenedNs;
     source.holdsFrontier = !source.ended();

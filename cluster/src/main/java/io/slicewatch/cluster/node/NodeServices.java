@@ -20,7 +20,8 @@ public record NodeServices(
     SourceTables sources,
     MemoryBudget rowBudget,
     DiskBudget diskBudget,
-    RightOfWay rightOfWay) {
+    RightOfWay rightOfWay,
+    Reconnections reconnections) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
 
@@ -55,7 +56,8 @@ public record NodeServices(
         new SourceTables(memoryBytes, rowBudget),
         rowBudget,
         new DiskBudget(),
-        new RightOfWay());
+        new RightOfWay(),
+        new Reconnections());
   }
 
   /**

@@ -74,4 +74,9 @@ public interface Context {
    * @return a task that stops listening and closes the connections; stopping the actor does too
    */
   Runnable listen(int lane, ClientListener listener);
+
+  /** Whether clients, which may be sources of any lane, are stuck in a queue to reach this node. */
+  default boolean keepsClientsWaiting() {
+    return false;
+  }
 }

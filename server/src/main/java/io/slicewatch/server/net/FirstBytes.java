@@ -138,7 +138,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void startTls(Channel channel, Guard guard) {
     awaitsHandshake = false;
-    QUEUED_HELLOS.release(closer);
+    leaveHandshakeQueue();
     tls = guard.newServerHandler(channel.alloc());
     tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
     var _ = tls.handshakeFuture().addListener(_ -> forgetIfIdle(channel));
@@ -146,6 +146,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     ByteBuf handshake = received.copy();
     received.clear().capacity(0);
     channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
+  }
+
+  private void leaveHandshakeQueue() {
+    QUEUED_HELLOS.release(closer);
+    services.listeners().waiting.remove(this);
   }
 
   private void forgetIfIdle(Channel channel) {
@@ -165,6 +170,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
       greetings.began(channel);
+      services.listeners().waiting.add(this, System.nanoTime());
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (Protocol.isEmitter(magic)) {
       refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
@@ -292,7 +298,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void decide() {
     decided = true;
-    QUEUED_HELLOS.release(closer);
+    leaveHandshakeQueue();
     if (timeout != null) {
       timeout.cancel(false);
     }

@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds the actor that takes an emitter's connection. */
 public final class Listeners {
   private final Map<Integer, Listening> byLane = new ConcurrentHashMap<>();
+  final WaitingClients waiting = new WaitingClients();
+
+  /** Whether a client has waited long for its turn to say whom it wants. */
+  public boolean keepClientsWaiting() {
+    return waiting.anyWaitsLong(System.nanoTime());
+  }
 
   /** Starts to take a lane's connections. The listener runs on {@code loop}. */
   public Listening listen(int lane, ClientListener listener, IoLoop loop) {

@@ -223,4 +223,9 @@ final class ActorContext implements Context {
     listening.add(started);
     return started::stop;
   }
+
+  @Override
+  public boolean keepsClientsWaiting() {
+    return runtime.listeners().keepClientsWaiting();
+  }
 }

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.node.Reconnections;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -72,9 +73,21 @@ final class LaneRig implements Log {
           .with(new Change(0, Map.of(), false, 1, Set.of(), true));
   private int committed;
   private @Nullable Loss loss;
-  private Lane lane = newLane();
+  private final Reconnections reconnections;
+  private Lane lane;
 
   LaneRig() {
+    this(new Reconnections());
+  }
+
+  /** A second lane of the same node. The test must run the two in step. */
+  LaneRig(LaneRig neighbour) {
+    this(neighbour.reconnections);
+  }
+
+  private LaneRig(Reconnections reconnections) {
+    this.reconnections = reconnections;
+    lane = newLane();
     world.network().addObserver((_, _, message) -> toAgent.add(message));
     lane.lead(this);
     context.every(2 * MS, this::commit);
@@ -189,8 +202,9 @@ final class LaneRig implements Log {
   }
 
   private Lane newLane() {
-    return new Lane(
-        context, new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs()), map, 0);
+    NodeServices own = new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs());
+    NodeServices services = new NodeServices(own.bootId(), own.clock(), own.cores(), own.memoryBytes(), own.programs(), own.sources(), own.rowBudget(), own.diskBudget(), own.rightOfWay(), reconnections);
+    return new Lane(context, services, map, 0);
   }
 
   private void commit() {

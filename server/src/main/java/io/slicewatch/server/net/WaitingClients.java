@@ -1,0 +1,30 @@
+package io.slicewatch.server.net;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * The clients that wait for their turn at a TLS handshake. Nothing tells yet which of them are
+ * sources, so lanes count no silence while any has waited long. Any thread may use this.
+ */
+final class WaitingClients {
+  /** Shorter waits are usual on a node with many HTTPS clients, and make no source look silent. */
+  private static final long LONG_NS = Duration.ofMillis(50).toNanos();
+
+  private final SequencedMap<Object, Long> sinceNs = new LinkedHashMap<>();
+
+  synchronized void add(Object client, long nowNs) {
+    sinceNs.put(client, nowNs);
+  }
+
+  synchronized void remove(Object client) {
+    sinceNs.remove(client);
+  }
+
+  synchronized boolean anyWaitsLong(long nowNs) {
+    Map.Entry<Object, Long> oldest = sinceNs.firstEntry();
+    return oldest != null && nowNs - oldest.getValue() > LONG_NS;
+  }
+}
