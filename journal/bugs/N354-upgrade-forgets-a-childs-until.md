@@ -1,6 +1,6 @@
 # N354: after the upgrade from 0.1.0, a child whose ban had been lifted gave violations
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the upgrade on real processes.
 
@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** True failures under such a ban are suspects, until it ends or its `for` is renewed.
 
-**Left.** From reading: if one type of event both starts a form and ends it under an `if`, 0.1.0 may have started an instance that the sentence does not. Its failure is a violation, as it was in 0.1.0.
+If one type of event both starts a form and ends it under an `if`, 0.1.0 may have started an instance that the sentence does not. Since [W27](W27-clocks-at-the-first-upgrade.md) its failure is a suspect too.

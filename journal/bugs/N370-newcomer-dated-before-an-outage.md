@@ -1,6 +1,6 @@
 # N370: a newcomer's events were put before an outage that they followed
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that traced [N250](N250-newcomer-late-after-a-guess.md), with a scripted run of the simulator. It was not tried on real processes.
 
@@ -14,11 +14,18 @@ The gap starts no earlier than what the lane has not judged, if any of that stre
 
 A gap for every newcomer that began before the guess was simpler. But it would have put all rules in doubt whenever applications boot faster than the cluster, though every wall clock is right.
 
-**Test.** `NewcomerAfterAGuessTest`, which also demands no such gap when the wall clocks are right.
+**Test.** `NewcomerAfterAGuessTest`.
 
 **Cost.** Clock readings, heartbeats and the file `clock` have three more numbers.
 
 The first form missed agents' logs, which was [N440](N440-agents-newcomer-dated-before-an-outage.md).
 
-**Left.** If the guess is *ahead*, the events of a source that started before the outage, and was cut off until after it, are dated too late. They look just like those of one that started in it, so only a gap for both would cover them.
-From reading, posts with their own times and Kafka's records get no such gap either, if their hosts' clocks also come back behind. No test shows these.
+## A guess that is ahead
+
+The first fix left the mirror image. A source starts before the outage, and is cut off until after it. If the guess is *ahead*, its events are dated too late, and look just like those of a source that started in the outage.
+`NewcomerAfterAGuessTest.norDoesOneFromBeforeTheOutageThatIsDatedInIt` showed a false violation, with wall clocks that came back 30 s ahead.
+
+Only a gap for both covers that, so the simpler rule that was rejected above now holds: any newcomer with events from before the guess is a gap. The price falls only on a restart of every machine with no emitter running,
+which is already a gap for rules with timers, and the same dismissal ends both. The two cases that demanded no gap for a source that started *in* the outage now demand that of one that starts after it.
+
+**Left.** Posts with their own times and Kafka's records are believed, within the error that their source states. That is one of the README's limits, and holds for hosts whose clocks come back wrong too.

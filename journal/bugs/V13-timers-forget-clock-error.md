@@ -1,6 +1,6 @@
 # V13: timers forgot the error of cluster time
 
-State: partly fixed
+State: fixed
 
 **Found by** models that reviewed what the docs admit, and checked the promises on real processes: 95 and 142 false violations in two runs.
 
@@ -41,7 +41,9 @@ To move cluster time by 500 ms is to put 500 ms of error into every timer that r
 | Widen bounds by all that the longest timer needs | Every hand-off within a second would race, for days |
 | Make the lean a gap | It would doubt every timer for hours, to mend a date |
 
-**Left.** Release 0.1.0 stored only the time and its distance from the wall clock. If the wall clocks are set during the upgrade from it, and no emitter runs, nothing shows that unless the outage then seems longer than the uptime.
-Only a gap at every such upgrade would cover it. The same hole is on systems with no uptime, for which the product is not built.
+## The upgrade from 0.1.0
 
-If most nodes' monotonic clocks run fast, every duration is short by as much, which no design can know.
+Release 0.1.0 stored only the time and its distance from the wall clock. If the wall clocks are set during the upgrade from it, and no emitter runs, nothing shows that unless the outage then seems longer than the uptime.
+So since [W27](W27-clocks-at-the-first-upgrade.md) every such upgrade is a gap, as is an outage on a system with no uptime.
+
+**Left.** If most nodes' monotonic clocks run fast, every duration is short by as much, which no design can know.

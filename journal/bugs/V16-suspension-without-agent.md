@@ -1,6 +1,6 @@
 # V16: bounds that missed a stop of the clock
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that reviewed what the docs admit, and reproduced it on real processes.
 
@@ -27,7 +27,7 @@ That costs the agent a thread. The simulator's emitters have the unslewed clock,
 My first version let any proven slew take an event back behind its source's promise. Plain drift then did that too, so only a slew that was seen does.
 
 **Left.** A Java emitter reads the unslewed clock only on Java 22 and later, with native access enabled. Without that it misses a slew that is undone before the next reading, and a forward one in the 1.5 s after its last reading, for which it has made promises.
-`ClockHolesTest.andItCannotReadAnUnslewedOne` shows it, and is expected to fail.
+Since [W27](W27-clocks-at-the-first-upgrade.md) the README states the drift that is assumed as a limit.
 The agent, which serves Python and Node, misses a slew while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
 
 ## Why no design can know

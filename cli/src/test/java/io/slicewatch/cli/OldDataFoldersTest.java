@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.map.StoredRecords;
+import io.slicewatch.cluster.runtime.Uptime;
+import io.slicewatch.server.runtime.MachineUptime;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -19,6 +21,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +85,7 @@ class OldDataFoldersTest {
 
   /** If this machine has restarted since the archive was made, the outage is a gap. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "baf7057"})
+  @ValueSource(strings = {"0.1.0", "baf7057", "8f41992a"})
   void opensWithItsOwnMemoryOfTheTime(String version) throws IOException {
     unpack(ARCHIVES.resolve(version + ".zip"));
     try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
@@ -134,7 +137,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-forms", "baf7057"})
+  @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a"})
   void everyOneLineFormKeepsItsInstances(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version))
@@ -202,6 +205,24 @@ class OldDataFoldersTest {
     }
   }
 
+  /**
+   * The rule is {@code no charge after status until status if not frozen}. Release 0.1.0 saw one
+   * status, which was not frozen, and took it for the start of a ban.
+   */
+  @Test
+  void aBanThatTheFirstReleaseMayHaveStartedWronglyIsNoViolation() throws IOException {
+    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0-until-if.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      post(client, 0, Map.of("event", "charge", "card", "thawed"));
+      post(client, 1, Map.of("event", "status", "card", "frozen", "frozen", true));
+      post(client, 2, Map.of("event", "charge", "card", "frozen"));
+
+      assertThat(eventually(() -> verdicts(client, "charge after"), found -> found.size() > 1))
+          .extracting(v -> kindOf(v) + " " + v.path("binding").path("card").asString())
+          .containsExactly("suspect thawed", "violation frozen");
+    }
+  }
+
   /** Release 0.1.0 saw h1 released, and any round that it overlooked had only a second. */
   @Test
   void anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen() throws IOException {
@@ -233,12 +254,37 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "baf7057")
+  @ValueSource(strings = {"baf7057", "8f41992a"})
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       List<String> endpoints = cluster.endpoints();
       new StoredDoubts(new ClusterClient(endpoints, null), endpoints.getFirst()).check();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "8f41992a")
+  void keepsEveryVerdictUnderItsIdAndDeliversWhatWasOwed(String version) throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      new StoredDeliveries(client).check();
+      audit(client, 3);
+      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+
+      List<String> stored =
+          meanings(JsonMapper.shared().readTree(folder.resolve("verdicts.json")).valueStream());
+      List<JsonNode> now = verdicts(client, "");
+      assertThat(meanings(now.stream().limit(stored.size()))).isEqualTo(stored);
+      assertThat(now.stream().skip(stored.size()).filter(v -> !v.path("binding").isEmpty()))
+          .as("a replay reports nothing again under another ID")
+          .map(Processes::kindAndKey)
+          .containsExactly("violation ä-1");
+    }
+  }
+
+  private static List<String> meanings(Stream<JsonNode> verdicts) {
+    List<String> members = List.of("id", "verdict", "rule", "binding", "time", "message");
+    return verdicts.map(v -> members.stream().map(v::path).toList().toString()).toList();
   }
 
   @Test
@@ -267,7 +313,7 @@ class OldDataFoldersTest {
     ClusterClient client = new ClusterClient(List.of(endpoint), null);
     StoredForms forms = new StoredForms(client, isFirstRelease);
     StoredDoubts doubts = new StoredDoubts(client, endpoint);
-    String more = forms.rules() + StoredDoubts.RULES + "event padding(filler: text)";
+    String more = forms.rules() + StoredDoubts.RULES + StoredDeliveries.RULES + "event padding(filler: text)";
     client.applyRules(
         Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)),
         false,
@@ -298,6 +344,8 @@ class OldDataFoldersTest {
     if (!isFirstRelease) {
       doubts.writeTail();
     }
+    new StoredDeliveries(client).write();
+    JsonMapper.shared().writeValue(folder.resolve("verdicts.json"), verdicts(client, ""));
   }
 
   private static String kindOf(JsonNode verdict) {
@@ -312,14 +360,17 @@ class OldDataFoldersTest {
 
   /** Opens it as if its nodes had only just stopped, since a reboot in between would be a gap. */
   private LocalCluster open(Path archive) throws IOException {
-    record Clock(long clusterNs, long aheadOfWallNs) {}
+    record Stored(long aheadOfWallNs) {}
+    record Clock(long clusterNs, long aheadOfWallNs, @Nullable Uptime uptime, long monotonicNs) {}
     unpack(archive);
+    Uptime uptime = MachineUptime.read();
+    long monotonicNs = System.nanoTime();
     long wallNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
     for (int node = 0; node < NODES; node++) {
       Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
       long aheadNs =
-          StoredRecords.read(Files.readAllBytes(file), Clock.class).getFirst().aheadOfWallNs;
-      Files.write(file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs)));
+          StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
+      Files.write(file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs, uptime, monotonicNs)));
     }
     return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }

@@ -22,6 +22,8 @@ public final class Caveats implements VerdictSink {
   private static final String UNSEEN_LIFT =
       "upgrade: release 0.1.0 forgot some events of an `until`, so this ban may have been lifted"
           + " for this binding";
+  private static final String FALSE_START =
+      "upgrade: release 0.1.0 may have started this instance with an event that its `until` picks";
   private static final String MISREAD =
       "upgrade: release 0.1.0 ignored some events that this form now heeds. A key that had one just"
           + " before this time may fail with no verdict, or with a later one";
@@ -80,6 +82,9 @@ public final class Caveats implements VerdictSink {
       return UNCOUNTED;
     } else if (violation.rule().oldText() && isOf(violation, rule -> lingered(rule, violation))) {
       return LINGERED;
+    } else if (violation.evidence().getFirst().timeNs() <= engine.firstReleaseCutNs()
+        && isOf(violation, FirstRelease::mayHaveFalseStart)) {
+      return FALSE_START;
     } else if (!failsAsFirstReleaseLeftIt(violation)) {
       return null;
     } else if (isOf(violation, FirstRelease::mayHaveUnseenLift)) {

@@ -16,11 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A source that starts in an outage dates its first events by counting back. If the time comes back
- * behind, that puts them before events that they truly followed.
+ * behind or ahead, that puts them on the wrong side of events from before the outage.
  */
 class NewcomerAfterAGuessTest extends ClusterScenario {
   private static final String RULES =
@@ -46,8 +47,31 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
   }
 
   @Test
-  void oneThatIsDatedWellIntoItIsNoGap() {
-    unlockInAnOutage(Duration.ZERO);
+  void norDoesOneFromBeforeTheOutageThatIsDatedInIt() {
+    Application early =
+        new Application(
+            cluster, "early", List.of(RuleSet.compile(RULES).event("open")), 1 << 20, 100);
+    world.network().isolate(early.host().id());
+    run(8000);
+    early.emit("open", Map.of("door", "front"));
+    lockAndLosePower(Duration.ofSeconds(30));
+    cluster.hosts().forEach(cluster::boot);
+    run(8000);
+    world.network().healAll();
+    run(60_000);
+
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts()).anyMatch(one -> one.binding().containsValue("front"));
+  }
+
+  @Test
+  void aSourceThatStartsAfterTheGuessIsNoGap() {
+    lockAndLosePower(Duration.ZERO);
+    cluster.hosts().forEach(cluster::boot);
+    run(20_000);
+    connect("keys", "unlock").emit("unlock", Map.of("door", "front"));
+    run(1000);
+    openBothDoors();
 
     assertThat(subscriber.verdicts())
         .allMatch(Verdict::isViolation)
@@ -56,10 +80,10 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 11_000})
-  void theSameHoldsForAnAgentsLog(int behindMs) {
+  @CsvSource({"0, 20000", "11000, 0"})
+  void theSameHoldsForAnAgentsLog(int behindMs, int unlockedAfterMs) {
     lockAndLosePower(Duration.ofMillis(-behindMs));
-    long unlockedNs = world.trueTimeNs() - behindMs * 1_000_000L;
+    long unlockedNs = world.trueTimeNs() + (unlockedAfterMs - behindMs) * 1_000_000L;
     run(5000);
     cluster.hosts().forEach(cluster::boot);
     run(20_000);

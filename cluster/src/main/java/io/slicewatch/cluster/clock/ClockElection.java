@@ -137,7 +137,7 @@ final class ClockElection {
       return new Result(
           unmeasured.offsetNs(),
           unmeasured.errorNs(),
-          !with(Basis.REBOOTED, votes.values()).isEmpty());
+          !with(Basis.REMEMBERED, votes.values()).isEmpty());
     }
     // Every clock has gone back. After this wait, the time is past all that the cluster has used,
     // and still not ahead of the truth.

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public final class ClockMemory {
 
   /** A wall clock that misses a witness's interval by more than this is taken to have been set. */
   private static final long AGREEMENT_NS = Duration.ofMillis(1).toNanos();
+
+  /** More than a pause between the readings of two clocks, and less than a node takes to start. */
+  private static final long SHORTFALL_NS = Duration.ofMillis(250).toNanos();
 
   private static final long SAVE_AFTER_NS = Duration.ofMillis(1500).toNanos();
   public static final String PATH = "clock";
@@ -140,7 +144,9 @@ public final class ClockMemory {
 
   private ClockVote voteFromMemory() {
     Guess guess = clock.guess();
-    List<Witness> witnesses = witnesses();
+    Optional<Witness> uptime = byUptime();
+    List<Witness> witnesses = new ArrayList<>(emitters.heard());
+    uptime.ifPresent(witnesses::add);
     long wallNs = context.wallNs();
     long floorNs = saved == null ? 0 : saved.clusterNs;
     long byWallNs = wallNs + (saved == null ? 0 : saved.aheadOfWallNs);
@@ -152,7 +158,7 @@ public final class ClockMemory {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
           : new ClockVote(
-              hasRebooted(saved, byWallNs) ? Basis.REBOOTED : Basis.REMEMBERED,
+              Basis.REMEMBERED,
               byWallNs,
               ERROR_NS,
               floorNs,
@@ -198,33 +204,31 @@ public final class ClockMemory {
             .orElse(witness);
   }
 
-  /** A file of 0.1.0 names no boot. It is of an earlier one if it seems older than this. */
-  private boolean hasRebooted(Saved before, long byWallNs) {
+  /**
+   * The time by the machine's uptime, if that ran on through the outage. A file of 0.1.0 has none.
+   */
+  private Optional<Witness> byUptime() {
     Uptime now = context.uptime();
-    return now != null
-        && (before.uptime == null
-            ? byWallNs - before.clusterNs > now.elapsedNs()
-            : !now.boot().equals(before.uptime.boot()));
-  }
-
-  private List<Witness> witnesses() {
-    Uptime now = context.uptime();
-    List<Witness> witnesses = new ArrayList<>(emitters.heard());
-    if (saved != null
-        && saved.uptime != null
-        && now != null
-        && now.boot().equals(saved.uptime.boot())) {
-      long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
-      // The monotonic clock is more exact, unless the uptime shows that it has stopped.
-      long exactNs = context.monotonicNs() - saved.monotonicNs;
-      long driftNs = Protocol.driftNs(elapsedNs);
-      witnesses.add(
-          Math.abs(exactNs - elapsedNs) < Uptime.GRAIN_NS
-              ? new Witness(saved.clusterNs + exactNs, driftNs, 0)
-              : new Witness(
-                  saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS));
+    if (saved == null
+        || saved.uptime == null
+        || now == null
+        || !now.boot().equals(saved.uptime.boot())) {
+      return Optional.empty();
     }
-    return witnesses;
+    long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
+    long monotonicNs = context.monotonicNs() - saved.monotonicNs;
+    long driftNs = Protocol.driftNs(elapsedNs);
+    if (Math.abs(monotonicNs - elapsedNs) < Uptime.GRAIN_NS) {
+      return Optional.of(new Witness(saved.clusterNs + monotonicNs, driftNs, 0));
+    }
+    Witness coarse =
+        new Witness(saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
+    // A suspension stops only the monotonic clock. An uptime that has counted less than that clock
+    // may be a container's own, which began again, so it cannot overrule the wall clock.
+    boolean isShort = monotonicNs - elapsedNs > SHORTFALL_NS;
+    return isShort && !bearsOut(coarse, context.wallNs() + saved.aheadOfWallNs)
+        ? Optional.empty()
+        : Optional.of(coarse);
   }
 
   /** Throws if a newer release wrote this file. */

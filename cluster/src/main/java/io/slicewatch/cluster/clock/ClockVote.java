@@ -33,8 +33,6 @@ public record ClockVote(
     WALL,
     /** The wall clock, and how far that was from cluster time before the node stopped. */
     REMEMBERED,
-    /** The same, on a machine that has restarted, so that its wall clock has been set anew. */
-    REBOOTED,
     /** Witnesses that contradict the wall clock, but may have slept or be over 20 ms off. */
     ROUGH,
     /** A better witness that contradicts the wall clock. */

@@ -6,8 +6,8 @@ package io.slicewatch.cluster.clock;
  * @param atNs the time that was guessed, or 0 if there has been no guess
  * @param previousAtNs the same for the guess before
  * @param sureUntilNs a time that the cluster had reached after that guess and before this, or 0
- * @param overlapUntilNs time may have come back behind, so that counting back from now to a moment
- *     in the outage gives a time that was used before it. Those times end here. It may be 0
+ * @param overlapUntilNs time may have come back behind or ahead, so that counting back from now to
+ *     an earlier moment puts it out of order with what was logged. Such times end here. It may be 0
  */
 public record Guess(long atNs, long previousAtNs, long sureUntilNs, long overlapUntilNs) {
   public static final Guess NONE = new Guess(0, 0, 0, 0);
@@ -24,7 +24,7 @@ public record Guess(long atNs, long previousAtNs, long sureUntilNs, long overlap
 
   /** The next guess, after every node was down. The time that they last saved may be 0. */
   Guess nextAfterOutage(long nowNs, long savedNs) {
-    long usedNs = savedNs == 0 ? nowNs : savedNs + ClockMemory.OLDEST_SAVE_NS;
+    long usedNs = Math.max(nowNs, savedNs + ClockMemory.OLDEST_SAVE_NS);
     return new Guess(nowNs, atNs, savedNs, Math.max(overlapUntilNs, usedNs));
   }
 }

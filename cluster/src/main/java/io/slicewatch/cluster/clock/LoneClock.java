@@ -36,7 +36,7 @@ final class LoneClock {
   /** Returns whether a node that has cast this vote must wait for the time. */
   boolean holdsBack(
       int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
-    if (vote.basis() != ClockVote.Basis.REBOOTED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
+    if (vote.basis() != ClockVote.Basis.REMEMBERED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
       doubtsByNode.remove(node);
       return false;
     }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What the instances of release 0.1.0 do not tell. It ran the outline of a one-line form, and three
+ * What the instances of release 0.1.0 do not tell. It ran the outline of a one-line form, and some
  * outlines forget what the exact machine needs.
  *
  * <ul>
@@ -17,6 +17,8 @@ import java.util.Objects;
  *       be open unseen.
  *   <li>{@code no ... after ... until} kept nothing of a child's {@code until}, and ignored one
  *       that also failed. So a ban may have been lifted unseen.
+ *   <li>An event that starts a ban or a heartbeat did so even where the {@code if} of an {@code
+ *       until} picks it. So an instance may exist that the sentence never started.
  *   <li>{@code at most N times} stopped counting at N. Such a count is a lower bound, so under a
  *       higher limit any event may be one too many. A restore moves the instance to extra states.
  * </ul>
@@ -72,6 +74,14 @@ public final class FirstRelease {
     return rule.written().states().get(FORBIDDEN).on().stream()
         .anyMatch(line ->
             line.target() > FORBIDDEN || (line.target() == Line.DONE && line.failure() != null));
+  }
+
+  /** Whether 0.1.0 may have started a ban or a heartbeat that the rule's sentence does not. */
+  public static boolean mayHaveFalseStart(RuleVersion rule) {
+    Rule outline = rule.written().outline();
+    return outline != null
+        && List.of("forbidden", "alive").contains(outline.states().get(1).name())
+        && !outline.states().getFirst().equals(rule.written().states().getFirst());
   }
 
   /**

@@ -8,14 +8,24 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the machine's uptime from Linux, which counts a suspension too. */
-final class MachineUptime {
+public final class MachineUptime {
   private MachineUptime() {}
 
-  static @Nullable Uptime read() {
+  /**
+   * A container in a time namespace has the machine's boot ID, but clocks that are shifted by its
+   * own amounts. Only readings with the same shifts can be compared. With none, this is empty.
+   */
+  private static String namespaceShifts() throws IOException {
+    Path file = Path.of("/proc/self/timens_offsets");
+    String shifts = Files.exists(file) ? Files.readString(file).replaceAll("\\s+", " ") : "";
+    return shifts.matches(".*[1-9].*") ? " " + shifts.strip() : "";
+  }
+
+  public static @Nullable Uptime read() {
     try {
       String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
       String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-      return new Uptime(boot, new BigDecimal(seconds).movePointRight(9).longValue());
+      return new Uptime(boot + namespaceShifts(), new BigDecimal(seconds).movePointRight(9).longValue());
     } catch (IOException | NumberFormatException notLinux) {
       return null;
     }
