@@ -313,7 +313,8 @@ class OldDataFoldersTest {
     ClusterClient client = new ClusterClient(List.of(endpoint), null);
     StoredForms forms = new StoredForms(client, isFirstRelease);
     StoredDoubts doubts = new StoredDoubts(client, endpoint);
-    String more = forms.rules() + StoredDoubts.RULES + StoredDeliveries.RULES + "event padding(filler: text)";
+    String more =
+        forms.rules() + StoredDoubts.RULES + StoredDeliveries.RULES + "event padding(filler: text)";
     client.applyRules(
         Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)),
         false,
@@ -370,7 +371,8 @@ class OldDataFoldersTest {
       Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
       long aheadNs =
           StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
-      Files.write(file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs, uptime, monotonicNs)));
+      Files.write(
+          file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs, uptime, monotonicNs)));
     }
     return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }

@@ -45,7 +45,17 @@ final class StoredDeliveries {
     client.call(
         "POST",
         "/v1/destinations/add",
-        Map.of("name", "pager", "kind", "webhook", "urls", List.of(inbox.url()), "owners", List.of("belfry"), "secret", "only for this test"));
+        Map.of(
+            "name",
+            "pager",
+            "kind",
+            "webhook",
+            "urls",
+            List.of(inbox.url()),
+            "owners",
+            List.of("belfry"),
+            "secret",
+            "only for this test"));
   }
 
   private void chime(String clock) {

@@ -184,7 +184,9 @@ class ClockHolesTest {
     setWallClocksInAnOutage(900, Host::kill, host -> storeClockAs(Released.class, host));
   }
 
-  /** The new containers have run for longer than the old ones had, and every wall clock is right. */
+  /**
+   * The new containers have run for longer than the old ones had, and every wall clock is right.
+   */
   @Test
   void everyNodeComesBackInAContainerWithAnUptimeOfItsOwn() {
     applyRule("rule waits per id { expect no ping after order for 60s }");

@@ -157,13 +157,7 @@ public final class ClockMemory {
     if (witnesses.isEmpty()) {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
-          : new ClockVote(
-              Basis.REMEMBERED,
-              byWallNs,
-              ERROR_NS,
-              floorNs,
-              wallNs,
-              guess);
+          : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);

@@ -60,7 +60,13 @@ final class Watch {
   private long lastCommitNs;
   private long frozenUntilNs;
 
-  Watch(Context context, NodeServices services, LaneState state, SourceGaps gaps, Majority majority, boolean newLane) {
+  Watch(
+      Context context,
+      NodeServices services,
+      LaneState state,
+      SourceGaps gaps,
+      Majority majority,
+      boolean newLane) {
     this.context = context;
     this.reconnections = services.reconnections();
     this.state = state;

@@ -25,7 +25,8 @@ public final class MachineUptime {
     try {
       String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
       String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-      return new Uptime(boot + namespaceShifts(), new BigDecimal(seconds).movePointRight(9).longValue());
+      return new Uptime(
+          boot + namespaceShifts(), new BigDecimal(seconds).movePointRight(9).longValue());
     } catch (IOException | NumberFormatException notLinux) {
       return null;
     }

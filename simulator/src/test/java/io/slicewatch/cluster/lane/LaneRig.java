@@ -203,7 +203,18 @@ final class LaneRig implements Log {
 
   private Lane newLane() {
     NodeServices own = new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs());
-    NodeServices services = new NodeServices(own.bootId(), own.clock(), own.cores(), own.memoryBytes(), own.programs(), own.sources(), own.rowBudget(), own.diskBudget(), own.rightOfWay(), reconnections);
+    NodeServices services =
+        new NodeServices(
+            own.bootId(),
+            own.clock(),
+            own.cores(),
+            own.memoryBytes(),
+            own.programs(),
+            own.sources(),
+            own.rowBudget(),
+            own.diskBudget(),
+            own.rightOfWay(),
+            reconnections);
     return new Lane(context, services, map, 0);
   }
 
