@@ -12,9 +12,9 @@ class WaitingClientsTest {
   @Test
   void aQueueThatIsNeverEmptyButMovesKeepsNobodyLong() {
     for (int client = 0; client < 100; client++) {
-      clients.add(client, client * 10 * MS);
+      clients.add(client, client * 10L * MS);
       clients.remove(client - 2);
-      assertThat(clients.anyWaitsLong(client * 10 * MS)).isFalse();
+      assertThat(clients.anyWaitsLong(client * 10L * MS)).isFalse();
     }
   }
 
