@@ -15,7 +15,6 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
@@ -117,7 +116,7 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(draft.state(), gaps, clock, majority, newLane);
+    watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
@@ -338,12 +337,8 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    long misfitsBefore = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs);
+    source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
-    long unfit = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs) - misfitsBefore;
-    if (unfit > 0) {
-      refusals.refused(frame.firstSequence(), (int) unfit, DropReason.MALFORMED);
-    }
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
       heldBackFrames++;
       watch.heldBack(source);

@@ -46,14 +46,13 @@ public final class Session extends Party {
   private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0);
   private volatile @Nullable Long progressedNs;
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
   private volatile BooleanSupplier givesWay = () -> false;
 
   private @Nullable OtherVisit other;
-  private long malformedNotices;
   private long refusedByEarlierLanes;
   private boolean wantsToClose;
   private long pausedUntilNs;
@@ -455,7 +454,6 @@ public final class Session extends Party {
     } else if (reply instanceof Reply.Move move && state == State.GREETING) {
       onRedirect(move.lane());
     } else if (reply instanceof Reply.Refused refused) {
-      malformedNotices += refused.reason() == DropReason.MALFORMED ? 1 : 0;
       warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
     } else if (reply instanceof Reply.Rejected rejected) {
       onRejected(rejected);
@@ -522,7 +520,7 @@ public final class Session extends Party {
     outbox.acknowledge(nextSequence, !flushes.isEmpty());
     long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
-    totals = new Totals(accepted, outbox.drops(), refused, malformedNotices);
+    totals = new Totals(accepted, outbox.drops(), refused);
     flushes.completeAcknowledged(totals);
   }
 
@@ -551,7 +549,7 @@ public final class Session extends Party {
 
   private void end(@Nullable Exception failure) {
     state = State.CLOSED;
-    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused(), malformedNotices);
+    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
     if (ring != null) {
       ring.close();
     }
