@@ -152,18 +152,20 @@ class DelayedPostsTest {
                     new LaneMessage.Query(false),
                     Duration.ofSeconds(1))
                 .orElseThrow();
-    assertThat(lane.frontier().lagging()).isEmpty();
+    assertThat(Duration.ofNanos(lane.nowNs() - lane.frontier().leastNs())).isLessThan(Duration.ofSeconds(1));
     assertThat(verdicts()).isNotEmpty().containsOnly("* delayed");
   }
 
   @Test
   void norOneThatIsStuckInAPausedNode() {
     settleOne();
+    giveBystanderALease();
     post("hold", "a");
     world.runFor(Duration.ofMillis(4_900));
     bystander().pause();
     run(10);
     post("capture", "a");
+    cluster.hosts().forEach(Host::resume);
 
     assertNoViolationUntilTheDoubtHasEnded();
   }
@@ -205,6 +207,7 @@ class DelayedPostsTest {
   @ValueSource(booleans = {true, false})
   void aDismissedGapDoesNotStandForTheNextFault(boolean dismissesAll) {
     dismissTheGapOfARestart(dismissesAll);
+    giveBystanderALease();
     post("hold", "a");
     run(4);
     Host node = bystander();
@@ -256,7 +259,7 @@ class DelayedPostsTest {
   }
 
   @Test
-  void keysThatWereNotPostedWhileRetriesWereAwaitedStayExact() {
+  void theGapConcernsEveryKeyAndOutlivesAFailover() {
     settleOne();
     post("hold", "untouched");
     post("hold", "a");
@@ -266,35 +269,7 @@ class DelayedPostsTest {
     cluster.hosts().get(cluster.map().log(0).primary().node()).kill();
     run(NEWCOMER_WAIT_S + 30);
 
-    assertThat(verdicts()).contains("untouched not captured").noneMatch(v -> v.startsWith("a n"));
-  }
-
-  @Test
-  void alsoIfVeryManyWere() {
-    settleOne();
-    post("hold", "untouched");
-    post("hold", "a");
-    outage();
-    post("capture", "a");
-    for (int first = 0; first < 40_000; first += 1_000) {
-      Posted many = new Posted(RuleSet.compile(RULES));
-      IntStream.range(first, first + 1_000)
-          .forEach(key -> many.event("client", "other", "k" + key));
-      int node = cluster.map().log(0).primary().node();
-      long nowNs = world.host(node).monotonicNs();
-      Post post = many.numbered(sequence + first);
-      assertThat(
-              operator.await(
-                  PostDesk.address(node),
-                  new PostDesk.Submit(post, false, false, nowNs, nowNs),
-                  Duration.ofSeconds(1)))
-          .containsInstanceOf(Post.Taken.class);
-    }
-    run(5);
-    cluster.hosts().get(cluster.map().log(0).primary().node()).kill();
-    run(NEWCOMER_WAIT_S + 30);
-
-    assertThat(verdicts()).contains("untouched not captured").noneMatch(v -> v.startsWith("a n"));
+    assertThat(verdicts()).contains("untouched delayed").allMatch(v -> v.endsWith("delayed"));
   }
 
   @Test
@@ -340,6 +315,11 @@ class DelayedPostsTest {
     post("hold", "b");
     run(7);
     assertThat(verdicts()).contains("b not captured");
+  }
+
+  private void giveBystanderALease() {
+    assertThat(sendTo(bystander().id(), "other", "a")).containsInstanceOf(Post.Taken.class);
+    sequence++;
   }
 
   private void settleOne() {

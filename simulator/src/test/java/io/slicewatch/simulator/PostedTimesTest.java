@@ -76,7 +76,7 @@ class PostedTimesTest {
 
   @Test
   void aCaptureThatWaitsInAPausedNodeMissesNoDeadline() {
-    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(4900);
     Host node = bystander();
     long arrivedNs = node.monotonicNs();
@@ -92,7 +92,7 @@ class PostedTimesTest {
 
   @Test
   void aCaptureWhoseWayToItsLaneIsSlowIsInTime() {
-    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(4900);
     Host node = bystander();
     world.network().setFilter((from, _, _) -> from.equals(PostDesk.address(node.id())));
@@ -237,7 +237,7 @@ class PostedTimesTest {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, true"})
   void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost) {
-    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(1000);
     bystander().pause();
     run(6000);
@@ -249,7 +249,7 @@ class PostedTimesTest {
     cluster.hosts().forEach(Host::resume);
     run(40_000);
 
-    assertThat(violations()).isEqualTo(hasKeys ? List.of("b not captured") : List.of());
+    assertThat(violations()).isEmpty();
     assertThat(verdicts()).contains("a inconclusive");
   }
 
@@ -467,7 +467,7 @@ class PostedTimesTest {
   }
 
   @Test
-  void aPostThatDiesWithANewNodeBeforeItsFirstReportMissesNoDeadline() {
+  void aPostThatDiesWithANewNodeBeforeItsFirstReportIsANewcomers() {
     post(0, event("auth", "hold", "a").unnumbered());
     run(3000);
     world
@@ -487,7 +487,10 @@ class PostedTimesTest {
     post(0, event("pay", "capture", "a").unnumbered());
     run(20_000);
 
-    assertThat(violations()).isEmpty();
+    assertThat(subscriber.verdicts())
+        .extracting(Verdict::withdraws)
+        .containsAll(subscriber.violations().stream().map(Verdict::id).toList());
+    assertThat(verdicts()).contains("a inconclusive");
   }
 
   private static Post twoCaptures(boolean secondIsWrong) {

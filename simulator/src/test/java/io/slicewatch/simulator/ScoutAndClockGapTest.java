@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
@@ -77,20 +78,20 @@ class ScoutAndClockGapTest extends ClusterScenario {
         .containsExactly(Verdict.Kind.VIOLATION);
   }
 
-  /** The lane learns only after the scout has set out that the post may have been a retry. */
+  /** The lane learns only after the scout has set out that the post may be a retry, or a repeat. */
   @ParameterizedTest
-  @CsvSource({"2900, INCONCLUSIVE", "4000, VIOLATION"})
-  void aPostThatMayHaveComeBeforeADeadlineWaits(int troubleAfterMs, Verdict.Kind kind) {
+  @ValueSource(ints = {2900, 4000})
+  void aPostThatMayHaveComeBeforeADeadlineWaits(int troubleAfterMs) {
     Application panel = connect("panel", "arm");
     postEnter("first");
     run(20_000);
-    assertPostAfterTroubleIs(kind, panel, troubleAfterMs);
+    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs);
   }
 
   /** A post tells the lane of the types of the rules that there are then. */
   @ParameterizedTest
-  @CsvSource({"2900, INCONCLUSIVE", "4000, VIOLATION"})
-  void alsoInARuleWhoseOtherTypesAreNotAwaited(int troubleAfterMs, Verdict.Kind kind) {
+  @ValueSource(ints = {2900, 4000})
+  void alsoInARuleWhoseOtherTypesAreNotAwaited(int troubleAfterMs) {
     Application panel = connect("panel", "arm");
     apply(RULES.substring(0, RULES.indexOf("rule armed")));
     run(1_500);
@@ -100,20 +101,21 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(100);
     apply(RULES);
     run(1_500);
-    assertPostAfterTroubleIs(kind, panel, troubleAfterMs);
+    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs);
   }
 
-  private void assertPostAfterTroubleIs(Verdict.Kind kind, Application panel, int troubleAfterMs) {
+  private void assertPostAfterTroubleIsASuspect(Application panel, int troubleAfterMs) {
+    Host idle = idleNode();
+    postEnter(idle.id(), "for a lease");
     panel.emit("arm", Map.of("id", "a"));
     run(troubleAfterMs);
-    Host idle = idleNode();
     idle.pause();
     run(200);
     postEnter("a");
     run(1_300);
     assertThat(subscriber.violations())
         .as("the scout's")
-        .hasSize(kind == Verdict.Kind.VIOLATION ? 1 : 0);
+        .isEmpty();
     postEnter("b");
     idle.resume();
     run(30_000);
@@ -121,7 +123,7 @@ class ScoutAndClockGapTest extends ClusterScenario {
     assertThat(subscriber.verdicts())
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
         .extracting(Verdict::kind)
-        .containsExactly(kind);
+        .containsExactly(Verdict.Kind.INCONCLUSIVE);
   }
 
   private void apply(String rules) {
@@ -139,8 +141,11 @@ class ScoutAndClockGapTest extends ClusterScenario {
   }
 
   private void postEnter(String id) {
+ postEnter(cluster.map().log(0).primary().node(), id);
+ }
+
+ private void postEnter(int node, String id) {
     Post post = new Posted(RuleSet.compile(RULES)).event("client", "enter", id).unnumbered();
-    int node = cluster.map().log(0).primary().node();
     long nowNs = world.host(node).monotonicNs();
     PostDesk.Submit submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
     new Operator(cluster).ask(PostDesk.address(node), submit, _ -> {});

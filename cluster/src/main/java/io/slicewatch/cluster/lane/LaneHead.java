@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param postedNs null in version 1
  * @param voters null before version 3, as are the two after it
  * @param lastTimes null before version 4, as are those after it
+ * @param leases null before version 5, as are those after it
  */
 record LaneHead(
     int version,
@@ -21,7 +22,6 @@ record LaneHead(
     LaneFrontier frontier,
     Map<String, Long> firstUseNs,
     @Nullable Map<String, Long> postedNs,
-    long delayedUntilNs,
     List<List<EventSchema>> declarations,
     List<StoredSource> sources,
     Note.@Nullable Voters voters,
@@ -30,11 +30,13 @@ record LaneHead(
     long beganNs,
     int lastPostedRef,
     LastTimes.@Nullable Stored lastTimes,
-    Note.@Nullable Delay delays,
     @Nullable List<Placed> stretches,
     long guessedAtNs,
     KeyOwners.@Nullable Stored keyOwners,
-    @Nullable List<Integer> returnedRefs) {
+    @Nullable List<Integer> returnedRefs,
+    @Nullable Map<Integer, Long> leases,
+    Note.@Nullable Trouble trouble,
+    Note.@Nullable PostGap postGap) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

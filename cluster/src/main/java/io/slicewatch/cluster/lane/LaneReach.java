@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 /**
  * Finds out which lanes can commit what a node's {@link PostDesk} sends them.
  *
- * <p>Lanes soon stop waiting for a node that is cut off, while clients may still reach it. A post
- * that it kept for a lane would then be late, and nobody would know.
+ * <p>Clients may still reach a node that is cut off. It should send them on at once, and not keep
+ * each post until its patience ends.
  */
 public final class LaneReach {
   private static final long PROBE_EVERY_NS = Duration.ofSeconds(1).toNanos();

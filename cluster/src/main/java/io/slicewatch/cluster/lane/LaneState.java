@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
 final class LaneState implements RecordSink {
-  private static final int HEAD_VERSION = 4;
+  private static final int HEAD_VERSION = 5;
 
   /**
    * Sources that post and have ended are kept whole up to this weight. One weighs {@link
@@ -49,7 +50,7 @@ final class LaneState implements RecordSink {
   private @Nullable Source[] recent = new Source[16];
 
   private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
-  private final Delays delays = new Delays();
+  private final Map<Integer, Long> leases = new TreeMap<>();
   private final LastTimes lastTimes = new LastTimes();
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
@@ -57,6 +58,8 @@ final class LaneState implements RecordSink {
   private KeyOwners keyOwners = new KeyOwners();
   private Note.Voters voters = Note.Voters.UNKNOWN;
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
+  private Note.Trouble trouble = Note.Trouble.NONE;
+  private Note.PostGap postGap = Note.PostGap.NONE;
   private LaneFrontier frontier;
   private int nextRef;
   private int lastPostedRef;
@@ -64,7 +67,6 @@ final class LaneState implements RecordSink {
   private long idleWeight;
   private long accepted;
   private long greatestNs;
-  private long delayedUntilNs;
   private long beganNs;
   private long guessedAtNs;
   private long offset;
@@ -178,10 +180,6 @@ final class LaneState implements RecordSink {
     return source;
   }
 
-  Delays delays() {
-    return delays;
-  }
-
   LastTimes lastTimes() {
     return lastTimes;
   }
@@ -241,8 +239,17 @@ final class LaneState implements RecordSink {
     return postedNs;
   }
 
-  long delayedUntilNs() {
-    return delayedUntilNs;
+  /** By node, the process that holds a {@link Note.Lease}. */
+  Map<Integer, Long> leases() {
+    return leases;
+  }
+
+  Note.Trouble trouble() {
+    return trouble;
+  }
+
+  Note.PostGap postGap() {
+    return postGap;
   }
 
   /** The events in the log since the lane began. */
@@ -373,8 +380,7 @@ final class LaneState implements RecordSink {
       }
       case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
-      case Note.Delay more -> delays.add(more);
-      case Note.DelayOver _ -> delays.clear();
+      case Note.Obsolete _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
@@ -392,7 +398,10 @@ final class LaneState implements RecordSink {
               standing.sinceNs(),
               offset);
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
-      case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
+      case Note.Lease over when over.bootId() == Member.NO_BOOT -> leases.remove(over.node());
+      case Note.Lease lease -> leases.put(lease.node(), lease.bootId());
+      case Note.Trouble newer -> trouble = newer;
+      case Note.PostGap newer -> postGap = newer;
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
@@ -489,7 +498,6 @@ final class LaneState implements RecordSink {
         frontier,
         firstUseNs,
         postedNs,
-        delayedUntilNs,
         List.copyOf(declarations.keySet()),
         stored,
         voters,
@@ -498,11 +506,13 @@ final class LaneState implements RecordSink {
         beganNs,
         lastPostedRef,
         lastTimes.stored(),
-        delays.all(),
         List.copyOf(stretches),
         guessedAtNs,
         keyOwners.stored(),
-        sources().stream().filter(source -> source.isBack).map(Source::ref).toList());
+        sources().stream().filter(source -> source.isBack).map(Source::ref).toList(),
+        leases,
+        trouble,
+        postGap);
   }
 
   private static LaneState of(LaneHead head) {
@@ -513,7 +523,9 @@ final class LaneState implements RecordSink {
     state.frontier = head.frontier();
     state.firstUseNs.putAll(head.firstUseNs());
     state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
-    state.delayedUntilNs = head.delayedUntilNs();
+    state.leases.putAll(Objects.requireNonNullElse(head.leases(), Map.of()));
+    state.trouble = Objects.requireNonNullElse(head.trouble(), state.trouble);
+    state.postGap = Objects.requireNonNullElse(head.postGap(), state.postGap);
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
     Set<Integer> returned =
@@ -525,9 +537,6 @@ final class LaneState implements RecordSink {
     state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
     if (head.keyOwners() != null) {
       state.keyOwners = new KeyOwners(head.keyOwners());
-    }
-    if (head.delays() != null) {
-      state.delays.add(head.delays());
     }
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());

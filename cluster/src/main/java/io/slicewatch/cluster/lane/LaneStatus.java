@@ -20,7 +20,7 @@ import tools.jackson.databind.util.StdConverter;
  * A lane as its primary sees it. Counts by type and of frames start again with each primary.
  *
  * @param waitsForNewcomers whether the frontier stands still after an outage
- * @param awaitedPosts the types whose frontier stands still while HTTP clients may be retrying
+ * @param overdueNodes those that lately had posts and have not accounted for them, which is a gap
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
  * @param refused the events of its present sources that became gaps
  * @param heldBackFrames how many frames it has refused for now, or had from sources that were out
@@ -34,7 +34,7 @@ public record LaneStatus(
     LaneFrontier frontier,
     Pressure pressure,
     boolean waitsForNewcomers,
-    List<String> awaitedPosts,
+    List<Integer> overdueNodes,
     int openSources,
     int connections,
     long accepted,

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.Set;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
@@ -17,7 +18,7 @@ sealed interface Note {
           TypeUsed.class,
           Lost.class,
           Posted.class,
-          Delayed.class,
+          Obsolete.class,
           Promised.class,
           Voters.class,
           Unsettled.class,
@@ -28,13 +29,16 @@ sealed interface Note {
           Declared.class,
           Reached.class,
           Bookmarked.class,
-          Delay.class,
-          DelayOver.class,
+          Obsolete.class,
+          Obsolete.class,
           Silent.class,
           Rehosted.class,
           Guessed.class,
           Claimed.class,
-          Returned.class);
+          Returned.class,
+          Lease.class,
+          Trouble.class,
+          PostGap.class);
 
   /**
    * A source's first contact.
@@ -72,8 +76,30 @@ sealed interface Note {
   /** Events of this type are posted without times, as one was at about this time. */
   record Posted(String type, long atNs) implements Note {}
 
-  /** Posts that arrive until this time may be retries of posts that the cluster kept out. */
-  record Delayed(long untilNs) implements Note {}
+  /**
+   * A node's process that has lately had posts. See {@link PostWatermark}.
+   *
+   * @param bootId 0 if the node no longer has a lease
+   */
+  record Lease(int node, long bootId) implements Note {}
+
+  /**
+   * Posts that arrive until {@code untilNs} may have been kept out since {@code sinceNs}.
+   *
+   * @param isGap whether this is more than a suspicion. See {@link PostTrouble}
+   */
+  record Trouble(long sinceNs, long untilNs, boolean isGap) implements Note {
+    static final Trouble NONE = new Trouble(0, 0, false);
+  }
+
+  /** The latest stretch of arrivals that the gaps of such trouble cover without a break. */
+  record PostGap(List<String> types, long fromNs, long untilNs) implements Note {
+    static final PostGap NONE = new PostGap(List.of(), 0, 0);
+
+    boolean covers(List<String> others, long firstNs, long lastNs) {
+      return fromNs <= firstNs && lastNs <= untilNs && Set.copyOf(types).containsAll(others);
+    }
+  }
 
   /** A promise that came in a post, whose answer says that all of it is on disk. */
   record Promised(int ref, long promiseNs) implements Note {}
@@ -128,11 +154,8 @@ sealed interface Note {
   /** What a relayed log keeps with its position, from now on. */
   record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
 
-  /** More gaps and keys' hashes for the {@link Delays}. */
-  record Delay(List<Long> gapIds, List<Integer> keys, byte @Nullable [] filter) implements Note {}
-
-  /** Those have been passed on. */
-  record DelayOver() implements Note {}
+  /** Stands for the kinds that only entries before version 5 have, and that are passed over. */
+  record Obsolete() implements Note {}
 
   /** For how long, at least, a source that is awaited has not been heard. */
   record Silent(int ref, long forNs) implements Note {}

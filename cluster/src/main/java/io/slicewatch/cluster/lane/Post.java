@@ -56,13 +56,8 @@ public record Post(
    * @param earliestNs the last moment at which the node knows that it had not arrived
    * @param readNs when the node read it
    * @param errorNs how wrong the node's clock may have been about both
-   * @param uploadNs for how long after {@code earliestNs} its client was still sending it
    */
-  public record Arrival(long earliestNs, long readNs, long errorNs, long uploadNs) {
-    public Arrival(long earliestNs, long readNs, long errorNs) {
-      this(earliestNs, readNs, errorNs, 0);
-    }
-  }
+  public record Arrival(long earliestNs, long readNs, long errorNs) {}
 
   /**
    * The incarnation and numbers that a node lends to the events of one post after another, so that

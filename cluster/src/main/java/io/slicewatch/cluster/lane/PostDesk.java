@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A post without times happened when it reached the node, so a lane's frontier must not pass
  * that moment while the post is on its way. The desk therefore {@linkplain Report reports} the time
- * before which every post that reached the node has been committed or turned away.
+ * before which every post that reached the node has been committed or turned away. Lanes wait for
+ * that only while the node has a lease, which lasts for 10 minutes after its last such post.
  *
  * <p>The desk holds back each answer until the post's time has provably passed. So whatever a
  * client posts after an answer is ordered after that post, on any node and whatever its tags were.
@@ -50,7 +52,6 @@ public final class PostDesk implements Actor {
    * @param earliestNs the last moment at which it had not reached the node
    * @param change the newest change that the node knew when it read the events
    * @param again the answer that made the node read this post again, if one did
-   * @param uploadNs see {@link Post.Arrival}
    * @param home what chooses its lane, or null for the name of its first source
    * @param key the hash of its idempotency key alone, if it has one
    */
@@ -62,11 +63,10 @@ public final class PostDesk implements Actor {
       long readNs,
       int change,
       @Nullable Reread again,
-      long uploadNs,
       @Nullable String home,
       @Nullable Long key)
       implements Message {
-    /** Submits a post that arrived all at once. */
+    /** Submits a post that has no idempotency key, to the lane of its first source. */
     public Submit(
         Post post,
         boolean refused,
@@ -75,7 +75,7 @@ public final class PostDesk implements Actor {
         long readNs,
         int change,
         @Nullable Reread again) {
-      this(post, refused, onArrival, earliestNs, readNs, change, again, 0, null, null);
+      this(post, refused, onArrival, earliestNs, readNs, change, again, null, null);
     }
 
     /** Submits a post whose reading no change of rules can outdate. */
@@ -100,22 +100,13 @@ public final class PostDesk implements Actor {
    * Every post that reached the port before this monotonic time has been submitted. A desk that is
    * never told so has no port, and gets each post as it arrives.
    *
-   * @param turnedAway whether the port has lately told a post to come back later
-   * @param kept the same every time, once the start is over
+   * @param holdsPost whether the port has a post without times that is yet to be submitted
+   * @param lately the posts that the port has told to come back later, since its last sweep
+   * @param ever all such posts, since sweeps are lost until the node is ready
    */
-  public record Swept(long untilNs, boolean turnedAway, @Nullable Kept kept) implements Message {}
-
-  /**
-   * From the arrival of the first to the refusal of the last post without times that a starting
-   * node kept in vain. No lane may have been waiting for that node.
-   */
-  public record Kept(long fromNs, long untilNs) {
-    /** Adds another post. */
-    public static Kept with(@Nullable Kept others, long arrivedNs, long refusedNs) {
-      return new Kept(
-          others == null || arrivedNs - others.fromNs < 0 ? arrivedNs : others.fromNs, refusedNs);
-    }
-  }
+  public record Swept(
+      long untilNs, boolean holdsPost, @Nullable KeptOut lately, @Nullable KeptOut ever)
+      implements Message {}
 
   /** A lane's question, which a {@link Report} answers. */
   public record Ask() implements LaneMessage {}
@@ -124,18 +115,16 @@ public final class PostDesk implements Actor {
    * How far a node has got with its posts, in cluster time.
    *
    * @param doneNs every post that truly reached it by then is committed, or was turned away
-   * @param turnedAwayNs when it last told a client to come back later, or 0
    * @param errorNs how wrong its clock may be
-   * @param postedNs when it last had a post without times, or 0
+   * @param hasLease whether it has lately had a post without times
+   * @param keptOut what this lane has yet to say is {@link Logged}
    */
   public record Report(
-      long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs, @Nullable Kept kept)
-      implements LaneMessage {
-    /** That of a node which turned no post away as it started. */
-    public Report(long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs) {
-      this(bootId, doneNs, turnedAwayNs, errorNs, postedNs, null);
-    }
-  }
+      long bootId, long doneNs, long errorNs, boolean hasLease, @Nullable KeptOut keptOut)
+      implements LaneMessage {}
+
+  /** A lane has committed its gap for these posts. */
+  public record Logged(KeptOut posts) implements LaneMessage {}
 
   /** How long a post waits for its lane. */
   public static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -151,8 +140,10 @@ public final class PostDesk implements Actor {
 
   private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
 
-  /** Each new primary that hears of kept posts makes their gap again, so they are soon dropped. */
-  private static final long REPORT_KEPT_NS = Duration.ofMinutes(1).toNanos();
+  private static final long LEASE_NS = Duration.ofMinutes(10).toNanos();
+
+  /** No client gives up on a node sooner. */
+  private static final long STALL_NS = 100_000_000;
 
   private static final int MAX_SPARE_LOANS = 1000;
 
@@ -216,13 +207,12 @@ public final class PostDesk implements Actor {
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
   private final Set<String> announced = new HashSet<>();
+  private final Map<Integer, KeptOut> unloggedByLane = new HashMap<>();
   private ClusterMap map;
   private long nextId;
   private long announcedSinceNs;
-  private long turnedAwayNs;
-  private long postedNs;
+  private long leaseEndNs;
   private @Nullable Swept swept;
-  private @Nullable Kept kept;
 
   public PostDesk(Context context, NodeServices services, ClusterMap map) {
     this.context = context;
@@ -231,6 +221,7 @@ public final class PostDesk implements Actor {
     this.map = map;
     this.reach = new LaneReach(context, this::postLanes);
     this.claims = new KeyClaims(context);
+    this.leaseEndNs = context.monotonicNs();
     // A late answer to an earlier process must find no post.
     this.nextId = context.random().nextLong();
   }
@@ -252,8 +243,9 @@ public final class PostDesk implements Actor {
       case KeyClaims.Ruling ruling -> claims.heard(ruling);
       case Ask _ -> {
         reach.start();
-        context.send(from, report());
+        context.send(from, report((int) from.id()));
       }
+      case Logged logged -> unloggedByLane.remove((int) from.id(), logged.posts());
       case LaneReach.Probe answer -> reach.trust(answer.lane());
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
@@ -262,14 +254,33 @@ public final class PostDesk implements Actor {
   }
 
   private void swept(Swept newer) {
-    Kept posts = newer.kept();
-    if (posts != null && (swept == null || !posts.equals(swept.kept()))) {
-      long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs);
-      kept = new Kept(earliestAt(posts.fromNs) - clock.errorNs(), untilNs);
-      context.schedule(REPORT_KEPT_NS, () -> kept = null);
-    }
+    KeptOut posts = swept == null ? newer.ever() : newer.lately();
     swept = newer;
-    turnedAwayNs = newer.turnedAway() ? clock.nowNs() : turnedAwayNs;
+    if (posts != null) {
+      long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs());
+      keptOut(new KeptOut(earliestAt(posts.fromNs()) - clock.errorNs(), untilNs));
+    }
+    if (posts != null || newer.holdsPost()) {
+      renewLease();
+    }
+  }
+
+  /** Lanes seldom ask a node that has no lease, so they are told of a new one. */
+  private void renewLease() {
+    boolean isNew = !hasLease();
+    leaseEndNs = context.monotonicNs() + LEASE_NS;
+    if (isNew) {
+      postLanes().forEach(lane -> context.send(lane.primary(), report(lane.id())));
+    }
+  }
+
+  private boolean hasLease() {
+    return context.monotonicNs() - leaseEndNs < 0;
+  }
+
+  /** A client that waits may have to keep later events back, and those may be for any lane. */
+  private void keptOut(KeptOut posts) {
+    postLanes().forEach(lane -> unloggedByLane.merge(lane.id(), posts, KeptOut::and));
   }
 
   private void submit(Address caller, Submit submit) {
@@ -278,8 +289,7 @@ public final class PostDesk implements Actor {
         new Post.Arrival(
             earliestAt(submit.earliestNs()),
             submit.readNs() + offsetNs,
-            clock.errorNs(),
-            submit.uploadNs());
+            clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
     int lane = laneOf(Post.hash(Objects.requireNonNullElse(submit.home(), first.source()))).id();
@@ -289,12 +299,12 @@ public final class PostDesk implements Actor {
       return;
     }
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
-    postedNs = timedByArrival ? clock.nowNs() : postedNs;
     if (timedByArrival) {
       reach.start();
     }
     if (timedByArrival && before == null && reach.hasLost(lane)) {
-      turnedAwayNs = clock.nowNs();
+      keptOut(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
+      renewLease();
       context.send(caller, reach.hasLostAll() ? new CutOff() : new Unanswered(lane));
       return;
     }
@@ -322,6 +332,9 @@ public final class PostDesk implements Actor {
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
     open.put(sent.forward.id(), sent);
+    if (timedByArrival) {
+      renewLease();
+    }
     Long key = submit.key();
     if (key == null || submit.refused()) {
       send(sent, FIRST_RESEND_NS);
@@ -415,7 +428,7 @@ public final class PostDesk implements Actor {
 
   private void turnAway(@Nullable Open post) {
     if (post != null && post.forward.post().arrival() != null) {
-      turnedAwayNs = clock.nowNs();
+      keptOut(new KeptOut(post.earliestNs, clock.nowNs()));
     }
   }
 
@@ -447,9 +460,11 @@ public final class PostDesk implements Actor {
       context.send(post.caller, new Reread(answer.id(), answer.stale().change()));
       return;
     }
-    if (answer.busy() != null || context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
-      // Its client may have to keep later events back, and those may be for any lane.
+    if (answer.busy() != null || wasOvertaken(post, answer.taken())) {
       turnAway(post);
+    } else if (post.forward.post().arrival() != null
+        && context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
+      keptOut(new KeptOut(post.earliestNs, clock.nowNs(), true));
     }
     Post.Taken taken = answer.taken();
     if (taken == null) {
@@ -463,6 +478,19 @@ public final class PostDesk implements Actor {
     } else {
       context.schedule(waitNs, () -> context.send(post.caller, taken));
     }
+  }
+
+  /**
+   * Whether a post's client gave up on this node, and a try at another was taken first. The bounds
+   * of that second try then miss when its events happened.
+   */
+  private boolean wasOvertaken(Open post, Post.@Nullable Taken taken) {
+    Post.Arrival arrival = post.forward.post().arrival();
+    return arrival != null
+        && taken != null
+        && taken.repeated() > 0
+        && post.forward.post().parts().getFirst().numbering() != Post.Numbering.NODE
+        && Math.min(taken.tagNs(), clock.nowNs()) - arrival.earliestNs() > STALL_NS;
   }
 
   /** After a refusal, a repeat under the same incarnation could not be answered with certainty. */
@@ -484,7 +512,7 @@ public final class PostDesk implements Actor {
     return timeNs - clock.steppedSinceNs(monotonicNs) - clock.unconfirmedAtNs(monotonicNs);
   }
 
-  private Report report() {
+  private Report report(int lane) {
     long doneNs = swept == null ? clock.nowNs() : earliestAt(swept.untilNs());
     long errorNs = clock.errorNs();
     doneNs -= errorNs;
@@ -492,6 +520,6 @@ public final class PostDesk implements Actor {
         Stream.concat(open.values().stream(), rereading.values().stream())
             .mapToLong(post -> post.earliestNs)
             .reduce(doneNs, Math::min);
-    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs, postedNs, kept);
+    return new Report(services.bootId(), doneNs - 1, errorNs, hasLease(), unloggedByLane.get(lane));
   }
 }

@@ -30,15 +30,14 @@ final class Posts {
   /** An answer waits out the nodes' clock errors, up to this much of each. */
   private static final long MAX_AWAITED_ERROR_NS = 100_000_000;
 
-  /** No client gives up on a node sooner. */
-  private static final long STALL_NS = 100_000_000;
-
   private final Draft draft;
   private final ClusterClock clock;
   private final Watch watch;
   private final PostedSources sources;
   private final Intake intake;
-  private final PostWatch postWatch;
+  private final PostedTypes postedTypes;
+  private final PostTrouble trouble;
+  private final PostWatermark watermark;
   private final RefusedPosts refusedPosts;
   private final Relays relays;
 
@@ -48,14 +47,18 @@ final class Posts {
       PostedSources sources,
       Watch watch,
       Intake intake,
-      PostWatch postWatch,
+      PostedTypes postedTypes,
+      PostTrouble trouble,
+      PostWatermark watermark,
       RefusedPosts refusedPosts) {
     this.draft = draft;
     this.clock = clock;
     this.watch = watch;
     this.sources = sources;
     this.intake = intake;
-    this.postWatch = postWatch;
+    this.postedTypes = postedTypes;
+    this.trouble = trouble;
+    this.watermark = watermark;
     this.refusedPosts = refusedPosts;
     this.relays = new Relays(draft, sources, intake);
   }
@@ -97,7 +100,7 @@ final class Posts {
       }
       refusedPosts.add(post, skipping, nowNs);
       if (post.arrival() != null) {
-        postWatch.refused(post);
+        trouble.postArrived(post.arrival());
       }
       return answer;
     }
@@ -105,11 +108,7 @@ final class Posts {
       watch.heldBack(holding);
     }
     if (post.arrival() != null) {
-      postWatch.expect(awaited(post, newTypes(post)));
-      postWatch.keptOut(nowNs);
-      if (!refused) {
-        postWatch.noteKeys(post);
-      }
+      postedTypes.add(awaited(post, newTypes(post)));
     }
     return answer instanceof Post.Busy ? answer : backpressure();
   }
@@ -197,7 +196,7 @@ final class Posts {
     long settledNs = requireNonNull(find(first)).settledNs;
     long tagNs = settledNs > 0 ? settledNs : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
-    long errorNs = Math.min(postWatch.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
+    long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
     return new Post.Taken(repeated, doubtful, refused, tagNs, tagNs + 1 + 4 * errorNs);
   }
 
@@ -286,10 +285,6 @@ final class Posts {
       Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
-    if (wasOvertaken(post, arrival)) {
-      post.schemas().forEach(schema -> types.add(schema.name()));
-      postWatch.keptOut(arrival.earliestNs());
-    }
     long firstNs = Math.min(arrival.readNs(), nowNs);
     long latestOpenNs = draft.state().frontier().ofAny(List.copyOf(types)) + 1;
     firstNs = Math.max(firstNs, latestOpenNs);
@@ -302,35 +297,20 @@ final class Posts {
         Math.clamp(openNs, arrival.earliestNs() - arrival.errorNs(), arrival.earliestNs());
     if (post.arrival() != null && !types.isEmpty()) {
       earliestNs = Math.min(earliestNs, refusedFromNs);
-      // A slow upload says nothing of what other clients' posts may have met.
-      long wholeNs = Math.min(arrival.earliestNs() + arrival.uploadNs(), refusedFromNs);
-      boolean isSlow = firstNs - earliestNs > Protocol.MAX_ERROR_NS;
-      if (isSlow && (arrival.uploadNs() == 0 || firstNs - wholeNs > Protocol.MAX_ERROR_NS)) {
-        postWatch.keptOut(earliestNs);
+      // A type's first post is a newcomer's, and puts only its own keys in doubt.
+      boolean wasPassed = mayBeLate && earliestNs < latestOpenNs && types.stream().noneMatch(postedTypes::isNew);
+      postedTypes.add(awaited(post, types));
+      if (wasPassed || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
+        trouble.keptOut(new KeptOut(earliestNs, nowNs));
       }
-      if (postWatch.arrived(awaited(post, types), earliestNs, isSlow)) {
+      trouble.postArrived(arrival);
+      if (trouble.covers(earliestNs)) {
         // The gap stands for the wait, so the bound need not.
         earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
       }
-      postWatch.noteKeys(post);
     }
     long latestNs = arrival.readNs() + arrival.errorNs();
     return new Stamps(post, firstNs, earliestNs, latestNs, mayBeLate, nowNs);
-  }
-
-  /**
-   * Whether this post sat in a stalled node while its client gave up and sent it to another. The
-   * bounds of that second try then miss when its events happened.
-   */
-  private boolean wasOvertaken(Post post, Post.Arrival arrival) {
-    Post.Part part = post.parts().getFirst();
-    Source known = find(part);
-    return part.numbering() != Post.Numbering.NODE
-        && known != null
-        && repeats(part, known) > 0
-        && arrival.readNs() - arrival.earliestNs() > STALL_NS
-        && known.lastNs > arrival.earliestNs()
-        && known.lastNs < arrival.readNs();
   }
 
   /** The types of the events that are not repeats. */

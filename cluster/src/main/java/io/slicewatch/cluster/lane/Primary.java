@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -63,7 +64,9 @@ final class Primary implements ClientListener {
 
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
-  private final PostWatch postWatch;
+  private final PostedTypes postedTypes;
+  private final PostTrouble postTrouble;
+  private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
   private final Posts posts;
@@ -122,14 +125,16 @@ final class Primary implements ClientListener {
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
-    postWatch = new PostWatch(context, clock, services.programs(), draft, gaps);
-    if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
-      postWatch.postsMayBeLost();
+    postedTypes = new PostedTypes(clock, draft);
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
+    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
+    if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
+      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps);
-    posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
+    posts = new Posts(draft, clock, postedSources, watch, intake, postedTypes, postTrouble, postWatermark, refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
 
@@ -186,7 +191,10 @@ final class Primary implements ClientListener {
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
-        postWatch.dismissed(dismiss.gapId());
+        postTrouble.dismissed(dismiss.gapId());
+        if (dismiss.gapId() == Gap.ALL) {
+          postWatermark.forgetOverdueNodes();
+        }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
@@ -200,9 +208,9 @@ final class Primary implements ClientListener {
           context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
-      case Post.Expect expect -> postWatch.expect(expect.types());
+      case Post.Expect expect -> postedTypes.add(expect.types());
       case PostDesk.Report report -> {
-        postWatch.heard(from.node(), report);
+        postWatermark.heard(from.node(), report);
         newcomers.heard(from.node(), report.bootId());
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
@@ -371,9 +379,9 @@ final class Primary implements ClientListener {
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
     majority.ask(map, lane);
-    postWatch.ask(map);
+    postWatermark.ask(map);
     newcomers.ask(map);
-    boolean asksNodes = majority.isAsking() || postWatch.isWatching();
+    boolean asksNodes = majority.isAsking() || !postedTypes.all().isEmpty();
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
@@ -392,8 +400,8 @@ final class Primary implements ClientListener {
         postedSources.declareToAll(marks.newestTypes(map));
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
-      next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, postWatch.tellScouts(next), draft.state().greatestNs()));
+      next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
+      draft.frontier(marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }
@@ -440,7 +448,7 @@ final class Primary implements ClientListener {
         committed.frontier(),
         admission.pressure(),
         watch.waitsForNewcomers() || newcomers.areAwaited(),
-        postWatch.awaited(),
+        postWatermark.overdueNodes(),
         state.openSources(),
         connections,
         committed.accepted(),

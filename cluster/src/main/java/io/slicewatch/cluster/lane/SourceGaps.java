@@ -214,33 +214,6 @@ final class SourceGaps {
     }
   }
 
-  /** Records a stretch in which posts may have been delayed. It can be narrowed if it has an ID. */
-  void delayed(List<String> types, long fromNs, long untilNs) {
-    delayedUnseen(types, fromNs, untilNs)
-        .ifPresent(id -> draft.note(new Note.Delay(List.of(id), List.of(), null)));
-  }
-
-  /** The same, for posts whose keys will never be known. Gives the ID of a gap of its own. */
-  OptionalLong delayedUnseen(List<String> types, long fromNs, long untilNs) {
-    if (isOneOfMany()) {
-      pool.add(new Gap(0, Posts.HOST, types, fromNs, Gap.Reason.DELAYED), untilNs, 0);
-      return OptionalLong.empty();
-    }
-    Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
-    draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
-    return OptionalLong.of(gap.id());
-  }
-
-  /** Tells the keys of those stretches, which are over, to so many rules and copies of shards. */
-  void narrowDelays(long rules, int copies) {
-    Delays delays = draft.state().delays();
-    if (!delays.gapIds().isEmpty()) {
-      long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
-      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keysFor(rules, copies)));
-    }
-    draft.note(new Note.DelayOver());
-  }
-
   /** Records the events of one refused post that has too many for their keys to be logged. */
   void massLoss(Gap told, long count, long untilNs) {
     pool.add(told, untilNs, count);

@@ -214,9 +214,7 @@ public final class Doubts implements GapHooks {
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
-      case GapNotice.Narrowed keys when tracker != null && hasKeysOfPosts(rule, keys.atNs()) ->
-          tracker.narrow(keys);
-      case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
+      case Ended _, Dismissed _ -> {}
     }
     if (notice instanceof Opened || notice instanceof Ended || notice instanceof Dismissed) {
       watchOpenGaps(rule, notice.atNs());
@@ -228,17 +226,6 @@ public final class Doubts implements GapHooks {
     if (tracker != null) {
       tracker.watch(ledger.reaching(Value.later(timeNs, 1)), timeNs);
     }
-  }
-
-  /** A replaced text may read as a key what later declarations have as something else. */
-  private boolean hasKeysOfPosts(RuleVersion rule, long timeNs) {
-    return timeNs < rule.drainFromNs()
-        || engine.program().history().stream()
-            .filter(applied -> applied.fromNs() >= rule.drainFromNs() && applied.fromNs() <= timeNs)
-            .allMatch(applied ->
-                rule.routes().stream()
-                    .map(route -> route.type().schema())
-                    .allMatch(own -> own.equals(applied.rules().events().get(own.name()))));
   }
 
   private void open(RuleVersion rule, Stretch news) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
-import io.slicewatch.engine.gaps.GapNotice.Narrowed;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.nio.BufferUnderflowException;
@@ -32,6 +31,7 @@ final class GapCodec {
   /** A dismissal that says how far the logs were complete. It sorts as any other. */
   private static final int DISMISSED_AS_LOGGED = 4;
 
+  /** Only old logs have it. It gave the keys of delayed gaps, and is read as the end of no gap. */
   private static final int NARROWED = 5;
 
   /** A stretch that names its sources' open gap. It sorts as any other. */
@@ -49,7 +49,6 @@ final class GapCodec {
       case Stretch _ -> STRETCH;
       case Ended _ -> ENDED;
       case Dismissed _ -> DISMISSED;
-      case Narrowed _ -> NARROWED;
     };
   }
 
@@ -58,17 +57,13 @@ final class GapCodec {
         switch (notice) {
           case Opened opened -> opened.gap();
           case Stretch stretch -> stretch.gap();
-          case Ended _, Dismissed _, Narrowed _ -> null;
+          case Ended _, Dismissed _ -> null;
         };
     if (notice instanceof Dismissed word && word.loggedNs() != Long.MAX_VALUE) {
       return encodeAsLogged(word);
     }
-    int keyBytes =
-        notice instanceof Narrowed narrowed
-            ? Long.BYTES * narrowed.gapIds().size() + narrowed.keys().sizeBytes()
-            : 0;
     ByteBuffer out =
-        ByteBuffer.allocate(MAX_FIXED_BYTES + keyBytes + (gap == null ? 0 : maxTextBytes(gap)));
+        ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
     if (notice instanceof Stretch stretch && stretch.openGapId() != 0) {
       out.put((byte) VERSION).put((byte) STRETCH_DURING).putLong(notice.atNs());
       out.putLong(stretch.openGapId());
@@ -82,11 +77,6 @@ final class GapCodec {
       case Ended ended ->
           out.putLong(ended.gapId()).putLong(ended.untilNs()).put((byte) (ended.known() ? 1 : 0));
       case Dismissed dismissed -> out.putLong(dismissed.gapId());
-      case Narrowed narrowed -> {
-        out.putInt(narrowed.gapIds().size());
-        narrowed.gapIds().forEach(out::putLong);
-        out.putInt(narrowed.keys().sizeBytes()).put(narrowed.keys().toBytes());
-      }
     }
     return Arrays.copyOf(out.array(), out.position());
   }
@@ -105,11 +95,6 @@ final class GapCodec {
           out.putLong(timeNs);
         });
     return Arrays.copyOf(out.array(), out.position());
-  }
-
-  private static Narrowed readNarrowed(long atNs, ByteBuffer in) {
-    List<Long> gapIds = IntStream.range(0, in.getInt()).mapToObj(_ -> in.getLong()).toList();
-    return new Narrowed(atNs, gapIds, KeyHashes.fromBytes(readBytes(in)));
   }
 
   private static Map<String, Long> readLagging(ByteBuffer in) {
@@ -139,7 +124,7 @@ final class GapCodec {
           yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong()).during(openGapId);
         }
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
-        case NARROWED -> readNarrowed(atNs, in);
+        case NARROWED -> new Ended(atNs, Gap.ALL, atNs, false);
         case DISMISSED -> new Dismissed(atNs, in.getLong());
         case DISMISSED_AS_LOGGED ->
             new Dismissed(atNs, in.getLong(), in.getLong(), readLagging(in));

@@ -113,14 +113,6 @@ public sealed interface GapNotice {
    */
   record Ended(long atNs, long gapId, long untilNs, boolean known) implements GapNotice {}
 
-  /** Says, after their end, that some {@link Gap.Reason#DELAYED} gaps held only these keys. */
-  record Narrowed(long atNs, List<Long> gapIds, KeyHashes keys) implements GapNotice {
-    @Override
-    public long gapId() {
-      return gapIds.getFirst();
-    }
-  }
-
   /**
    * An operator's word that a gap, open or not, held nothing that matters.
    *

@@ -99,7 +99,7 @@ final class HeldBack {
     for (Held held :
         select(each ->
             (!timeline.allows(each.cause)
-                    || timeline.spares(bindingIn(each.key), each.timeNs, each.cause, shape))
+                    || timeline.spares(each.timeNs, each.cause, shape))
                 && !isStillHeld.test(each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);

@@ -404,7 +404,7 @@ final class Judge implements Case.TimerListener {
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
-            && savesNothing(Objects.requireNonNull(decision.cause()), binding, draft.timeNs()))) {
+            && savesNothing(Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
@@ -429,9 +429,9 @@ final class Judge implements Case.TimerListener {
     }
   }
 
-  private boolean savesNothing(Cause hidden, Binding binding, long stepNs) {
+  private boolean savesNothing(Cause hidden, long stepNs) {
     return !cases.timeline.allows(hidden)
-        || cases.timeline.spares(binding, stepNs, hidden, cases.shape())
+        || cases.timeline.spares(stepNs, hidden, cases.shape())
         || cases.canOnlyHaveHastened(hidden, stepNs);
   }
 

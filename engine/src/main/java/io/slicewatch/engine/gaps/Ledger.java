@@ -31,7 +31,7 @@ final class Ledger {
 
   /** Adds a notice. No rule version can still start at or before {@code passedNs}. */
   void add(GapNotice notice, LongSupplier passedNs) {
-    if (!(notice instanceof GapNotice.Narrowed) && note(notice) && notices.size() >= pruneAtSize) {
+    if (note(notice) && notices.size() >= pruneAtSize) {
       prune(passedNs.getAsLong());
       pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
     }
@@ -95,7 +95,6 @@ final class Ledger {
                 ended.gapId(),
                 (_, open) ->
                     ended.known() ? null : new Stretch(open.atNs(), open.gap(), ended.untilNs()));
-        case GapNotice.Narrowed _ -> {}
         case Dismissed dismissed ->
             gaps.values().removeIf(dismissed.covering(dismissed.lagging().keySet()));
       }

@@ -77,7 +77,7 @@ public final class Rehearsal {
     Outcome outcome = play(known, question, path, recollections);
     long marginNs = marginNs(row, question.history);
     if (!outcome.inRow().fails()
-        || mayHaveMetAnotherState(question, path, overdue, marginNs)
+        || mayHaveMetAnotherState(question, overdue)
         || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs)) {
       return null;
     }
@@ -99,10 +99,9 @@ public final class Rehearsal {
 
   /**
    * A post without times may yet prove to be a retry, whose event happened at any time since its
-   * type's frontier. It must have met one instance all that while, as {@link Unmoved} demands.
+   * type's frontier, or has been applied before. {@link Unmoved} then leaves its failure in doubt.
    */
-  private boolean mayHaveMetAnotherState(
-      Question question, Path path, Map<String, Long> overdue, long marginNs) {
+  private boolean mayHaveMetAnotherState(Question question, Map<String, Long> overdue) {
     long timeNs = question.timeNs;
     Route route = question.route;
     if (route == null) {
@@ -116,12 +115,7 @@ public final class Rehearsal {
         Math.max(
             overdue.getOrDefault(route.type().name(), timeNs),
             areAllOverdue ? Long.MIN_VALUE : overdue.getOrDefault(POSTED_TYPES, timeNs));
-    boolean hasStood =
-        shape.writers.length == 0
-            || (shape.isFlat()
-                && path.state != World.ABSENT
-                && path.changedNs + marginNs <= sinceNs);
-    return sinceNs < timeNs && (shape.readsTime || !hasStood);
+    return sinceNs < timeNs && (shape.readsTime || shape.writers.length > 0);
   }
 
   /**
@@ -259,7 +253,6 @@ public final class Rehearsal {
     int openedState = World.ABSENT;
     long openedNs = Long.MAX_VALUE;
     long enteredNs = Long.MAX_VALUE;
-    long changedNs = Long.MAX_VALUE;
 
     Path(@Nullable Instance row) {
       if (row != null) {
@@ -267,7 +260,6 @@ public final class Rehearsal {
         openedState = row.story().openedState();
         openedNs = row.story().openedNs();
         enteredNs = row.story().enteredNs();
-        changedNs = Math.max(enteredNs, row.story().changedNs());
       }
     }
 
@@ -280,7 +272,6 @@ public final class Rehearsal {
                   .allMatch(line -> line.source().guard() == null);
       if (move.to().state() != World.ABSENT && move.line() != null && move.line().keepsCopy()) {
         enteredNs = occasion.timeNs();
-        changedNs = enteredNs;
         openedNs = move.isCopy() ? enteredNs : openedNs;
         openedState = move.isCopy() ? move.to().state() : openedState;
       }

@@ -48,7 +48,6 @@ final class Timeline {
   private final Map<Long, Entry> open;
   private final Map<Long, TreeSet<Entry>> openByTypes;
   private final List<Entry> closed;
-  private final Narrowings narrowings;
   private final long marginNs;
   private final List<Cause> windows;
 
@@ -57,7 +56,6 @@ final class Timeline {
     this.openByTypes = new TreeMap<>();
     this.closed = new ArrayList<>();
     this.windows = new ArrayList<>();
-    this.narrowings = new Narrowings();
     this.marginNs = 0;
   }
 
@@ -66,7 +64,6 @@ final class Timeline {
     this.openByTypes = exact.openByTypes;
     this.closed = exact.closed;
     this.windows = exact.windows.stream().map(window -> window.widened(marginNs)).toList();
-    this.narrowings = exact.narrowings;
     this.marginNs = marginNs;
   }
 
@@ -109,7 +106,6 @@ final class Timeline {
           i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
         closed.set(i, merge(older, entry));
-        narrowings.merged(older.id(), entry.id(), closed.get(i).id());
         closed.remove(older);
         return;
       }
@@ -174,8 +170,6 @@ final class Timeline {
       Stretch left = Joined.without(entry.stretch, covered);
       if (left != null) {
         closed.add(new Entry(left, entry.reach));
-      } else {
-        narrowings.forget(entry.id());
       }
     }
   }
@@ -200,9 +194,6 @@ final class Timeline {
     }
     long untilNs = Value.later(leaving.reach.untilNs(), shape.longestStayNs());
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
-    closed.stream()
-        .filter(heir -> heir.reach.overlaps(lives))
-        .forEach(heir -> narrowings.forget(heir.id()));
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
             ? merge(leaving, heir, heir.id(), heir.stretch.parts())
@@ -244,29 +235,14 @@ final class Timeline {
         .orElse(Long.MIN_VALUE);
   }
 
-  /** Takes the keys of gaps, but for those that have gone or have had another joined to them. */
-  boolean narrow(GapNotice.Narrowed notice) {
-    return narrowings.add(
-        notice,
-        id ->
-            closed.stream()
-                .map(entry -> entry.stretch.gap())
-                .anyMatch(gap -> gap.id() == id && !gap.source().equals(Gap.SEVERAL_SOURCES)));
-  }
-
-  /**
-   * Whether gaps allow a cause, but only ones that cannot have touched a step. They are known to
-   * have held none of its binding's keys, or they ended before it and moved only events that read.
-   */
-  boolean spares(Binding binding, long stepNs, Cause cause, RuleShape shape) {
+  /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
+  boolean spares(long stepNs, Cause cause, RuleShape shape) {
     return closedAllows(cause)
         && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
         && closed.stream()
             .filter(entry -> entry.reach.overlaps(cause))
             .allMatch(entry ->
-                !narrowings.mayConcern(entry.id(), binding)
-                    || (entry.reach.untilNs() < stepNs
-                        && shape.onlyMovesReaders(entry.stretch.gap())));
+entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
   }
 
   private boolean closedAllows(Cause cause) {
@@ -468,8 +444,7 @@ final class Timeline {
   void write(ByteWriter out) {
     List<Entry> entries = new ArrayList<>(closed);
     openByTypes.values().forEach(entries::addAll);
-    List<GapNotice> notices = new ArrayList<>(entries.stream().map(Entry::stretch).toList());
-    notices.addAll(narrowings.all());
+    List<Stretch> notices = entries.stream().map(Entry::stretch).toList();
     DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
     DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
   }
@@ -479,8 +454,6 @@ final class Timeline {
     for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
       if (notice instanceof Stretch stretch) {
         addIfNew(stretch, shape.hiddenBy(stretch.gap()));
-      } else {
-        narrowings.add((GapNotice.Narrowed) notice, _ -> true);
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

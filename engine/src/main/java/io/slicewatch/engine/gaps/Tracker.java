@@ -480,14 +480,6 @@ final class Tracker {
     gapsShrank(before, atNs);
   }
 
-  void narrow(GapNotice.Narrowed notice) {
-    reachNotice(notice.atNs());
-    if (timeline.narrow(notice)) {
-      judge.heldBack.expire(notice.atNs());
-      judge.release(notice.atNs());
-    }
-  }
-
   private void gapsShrank(List<Cause> before, long atNs) {
     if (!before.equals(timeline.coverage())) {
       judge.release(atNs);

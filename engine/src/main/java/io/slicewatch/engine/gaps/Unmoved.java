@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * Finds the failures that gaps leave as they are, though some of those unsettle the order. Such a
  * gap moves only its own events. If these cannot change the instance, and the failing one is not
- * among them or meets one state all through the gap, it fails wherever they lie. A {@link
- * Rehearsal} counts on the same.
+ * among them, it fails wherever they lie. A delayed post may repeat one that made the instance what
+ * it is, so it fails only if its gap's types all just read, and it meets one state throughout.
  */
 final class Unmoved {
   private Unmoved() {}
@@ -39,7 +39,7 @@ final class Unmoved {
       return true;
     }
     Instance row = cases.rowOf(binding);
-    if (row == null || cases.isTangled(binding) || edges.hasRacedToEffect(binding, step)) {
+    if (row == null || (isDelayed && types != 0) || cases.isTangled(binding) || edges.hasRacedToEffect(binding, step)) {
       return false;
     }
     Instance.Story story = row.story();

@@ -167,7 +167,7 @@ final class Expedition implements TraceSink, AutoCloseable {
         switch (notice) {
           case GapNotice.Opened opened -> opened.gap();
           case GapNotice.Stretch stretch -> stretch.gap();
-          case GapNotice.Ended _, GapNotice.Dismissed _, GapNotice.Narrowed _ -> null;
+          case GapNotice.Ended _, GapNotice.Dismissed _ -> null;
         };
     if (gap == null) {
       return;

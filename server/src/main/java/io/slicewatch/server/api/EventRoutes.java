@@ -195,7 +195,6 @@ final class EventRoutes {
         call.arrival().readNs(),
         change,
         again,
-        Math.max(0, call.arrival().wholeNs() - call.arrival().earliestNs()),
         null,
         options.key() == null ? null : Post.hash(options.key()));
   }

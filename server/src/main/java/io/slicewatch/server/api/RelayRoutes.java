@@ -78,7 +78,6 @@ final class RelayRoutes {
             0,
             rules.change(),
             again,
-            0,
             batch.header().log().home(),
             null);
     return Answer.json(

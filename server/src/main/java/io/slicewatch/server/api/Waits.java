@@ -282,11 +282,15 @@ final class Waits {
       String newcomers = "lane " + chain.id() + " waits for sources that started during an outage";
       waits.add(Wait.onNodes(newcomers, List.of(), ""));
     }
-    if (lane != null && !lane.awaitedPosts().isEmpty()) {
-      String retries =
-          "lane %d waits for HTTP clients that a fault may have kept from posting %s"
-              .formatted(chain.id(), String.join(" or ", lane.awaitedPosts()));
-      waits.add(Wait.onNodes(retries, List.of(), ""));
+    for (int node : lane == null ? List.<Integer>of() : lane.overdueNodes()) {
+      String posts =
+          "lane %d has a gap for posted types until node %d accounts for its posts"
+              .formatted(chain.id(), node);
+      waits.add(
+          Wait.onNodes(
+              posts,
+              List.of(node),
+              "slicewatch gaps dismiss --all"));
     }
   }
 

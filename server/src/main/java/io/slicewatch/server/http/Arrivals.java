@@ -1,5 +1,6 @@
 package io.slicewatch.server.http;
 
+import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * stood still. A post that is read just after such a stall may have come at any moment of it. Any
  * other post has waited only as long as the kernel says.
  *
- * <p>A post is dated from its first byte, or from the start of a handshake that it waited for. So a
- * slow link widens its bound, and the sweep waits for it meanwhile.
+ * <p>A post arrives with its last byte, so nobody waits for one that is half sent. If the node stood
+ * still after a post or its handshake had begun, the post may have been whole but for that.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -32,13 +33,10 @@ public final class Arrivals {
   /** After a stall, handshakes and full windows may delay its posts by this much more. */
   private static final long BACKLOG_NS = 100_000_000;
 
-  /** A refusal is reported for this long, since on a node that is starting nobody hears it yet. */
-  private static final long TURNED_AWAY_NS = 1_500_000_000;
-
   /** No client waits longer for one node. */
   private static final long CLIENT_PATIENCE_NS = 10_000_000_000L;
 
-  /** How long the sweep waits for the rest of a post. Every posted type's alerts wait with it. */
+  /** How long the sweep waits for a request that is queued behind another, which may be slow. */
   private static final long SWEEP_PATIENCE_NS = 3_000_000_000L;
 
   /** The request that is coming in on one connection. */
@@ -75,6 +73,7 @@ public final class Arrivals {
     void suspend() {
       floorNs = isSuspended ? floorNs : later(floorNs, readNs);
       isSuspended = true;
+      queued.add(this);
     }
 
     void resume() {
@@ -83,7 +82,7 @@ public final class Arrivals {
     }
 
     /** The next request has begun with the bytes that were read last, unless it had before. */
-    void begin(boolean mayBePost) {
+    void begin() {
       beganNs =
           hasBegun
               ? beganNs
@@ -94,16 +93,13 @@ public final class Arrivals {
                       .findAny()
                       .orElse(chunkNs));
       hasBegun = true;
-      if (mayBePost) {
-        incoming.add(this);
-      }
     }
 
     /** Its head has been read. Only a post whose events the cluster stamps is waited for now. */
     void admit(boolean isAwaited) {
       this.isAwaited = isAwaited;
       if (!isAwaited) {
-        incoming.remove(this);
+        queued.remove(this);
       }
     }
 
@@ -119,7 +115,7 @@ public final class Arrivals {
 
     /** It is whole, or the connection has closed. */
     void end() {
-      incoming.remove(this);
+      queued.remove(this);
       hasBegun = false;
     }
   }
@@ -132,28 +128,21 @@ public final class Arrivals {
   /** When one post arrived. Any thread may use it. */
   public static final class Arrival {
     private final long earliestNs;
-    private final long wholeNs;
     private final long readNs;
     private final long backlogEndNs;
     private final boolean isAwaited;
     private volatile boolean passedOn;
 
-    private Arrival(Incoming post, long readNs, long backlogEndNs) {
-      this.wholeNs = post.chunkNs;
-      this.earliestNs = post.beganNs;
-      this.isAwaited = post.isAwaited;
+    private Arrival(long earliestNs, long readNs, long backlogEndNs, boolean isAwaited) {
+      this.earliestNs = earliestNs;
+      this.isAwaited = isAwaited;
       this.readNs = readNs;
       this.backlogEndNs = backlogEndNs;
     }
 
-    /** The last moment at which it had not begun to arrive. */
+    /** The last moment at which it had not arrived. Any wait since is the node's own. */
     public long earliestNs() {
       return earliestNs;
-    }
-
-    /** The last moment at which its end had not arrived. Any wait since is the node's own. */
-    public long wholeNs() {
-      return wholeNs;
     }
 
     public long readNs() {
@@ -175,16 +164,15 @@ public final class Arrivals {
 
   private final Greetings greetings;
   private final Listener listener;
-  private final Set<Incoming> incoming = new HashSet<>();
+  private final Set<Incoming> queued = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
   private long tickBeforeNs = tickNs;
   private long stallStartNs = tickNs;
   private long backlogEndNs = tickNs;
-  private long turnedAwayUntilNs = tickNs;
-  private final long startingUntilNs = tickNs + PostDesk.START_PATIENCE.toNanos();
-  private PostDesk.@Nullable Kept kept;
+  private @Nullable KeptOut turnedAwayLately;
+  private @Nullable KeptOut turnedAwayEver;
 
   public Arrivals(Greetings greetings, Listener listener) {
     this.greetings = greetings;
@@ -208,7 +196,10 @@ public final class Arrivals {
   Arrival read(Incoming post) {
     long nowNs = System.nanoTime();
     noticeStall(nowNs);
-    Arrival arrival = new Arrival(post, nowNs, backlogEndNs);
+    boolean metStall = post.beganNs - backlogEndNs < 0;
+    long earliestNs =
+        metStall ? earlier(post.chunkNs, later(post.beganNs, stallStartNs)) : post.chunkNs;
+    Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post.isAwaited);
     unanswered.add(arrival);
     return arrival;
   }
@@ -231,11 +222,9 @@ public final class Arrivals {
 
   void answered(Arrival arrival, int status) {
     unanswered.remove(arrival);
-    if (!arrival.passedOn && (status == 429 || status == 503)) {
-      turnedAwayUntilNs = System.nanoTime() + TURNED_AWAY_NS;
-      if (arrival.isAwaited && arrival.earliestNs - startingUntilNs < 0) {
-        kept = PostDesk.Kept.with(kept, arrival.earliestNs, System.nanoTime());
-      }
+    if (arrival.isAwaited && !arrival.passedOn && (status == 429 || status == 503)) {
+      turnedAwayLately = new KeptOut(arrival.earliestNs, System.nanoTime()).and(turnedAwayLately);
+      turnedAwayEver = turnedAwayLately.and(turnedAwayEver);
     }
   }
 
@@ -267,16 +256,18 @@ public final class Arrivals {
     tickBeforeNs = tickNs;
     tickNs = nowNs;
     long untilNs = nowNs - backlogEndNs < 0 ? stallStartNs : tickBeforeNs;
-    long greetedNs = greetings.earliestNs(nowNs - SWEEP_PATIENCE_NS, nowNs);
-    untilNs = earlier(untilNs, beforeStall(greetedNs));
-    incoming.removeIf(request -> nowNs - request.beganNs >= SWEEP_PATIENCE_NS);
-    for (Incoming request : incoming) {
+    queued.removeIf(request -> nowNs - request.beganNs >= SWEEP_PATIENCE_NS || (!request.isSuspended && request.resumedNs - tickBeforeNs < 0));
+    for (Incoming request : queued) {
       untilNs = earlier(untilNs, request.beganNs);
     }
+    boolean holdsPost = false;
     for (Arrival arrival : unanswered) {
-      untilNs =
-          !arrival.passedOn && arrival.earliestNs - untilNs < 0 ? arrival.earliestNs : untilNs;
+      if (arrival.isAwaited && !arrival.passedOn) {
+        holdsPost = true;
+        untilNs = earlier(untilNs, arrival.earliestNs);
+      }
     }
-    listener.swept(new PostDesk.Swept(untilNs, nowNs - turnedAwayUntilNs < 0, kept));
+    listener.swept(new PostDesk.Swept(untilNs, holdsPost, turnedAwayLately, turnedAwayEver));
+    turnedAwayLately = null;
   }
 }

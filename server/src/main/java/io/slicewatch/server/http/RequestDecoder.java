@@ -106,7 +106,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     super.channelRead(context, message);
     if (paused && actualReadableBytes() > 0) {
       // Posts may be waiting behind whatever this request is.
-      incoming.begin(true);
+      incoming.begin();
       incoming.suspend();
       context.channel().config().setAutoRead(false);
     }
@@ -136,7 +136,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (headBytes == 0 && in.isReadable()) {
       int length = Math.min(in.readableBytes(), POST_OF_EVENTS.length());
       mayBePostOfEvents = POST_OF_EVENTS.startsWith(in.toString(start, length, US_ASCII));
-      incoming.begin(mayBePostOfEvents);
+      incoming.begin();
     }
     super.decode(context, in, out);
     boolean wasBody =

@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * When each of a port's TLS handshakes began. A request that a client could send only after its
- * handshake began to reach the node with that. Any thread may use this, and times are {@link
- * System#nanoTime}'s.
+ * handshake may have waited through any stall of the node since then. Any thread may use this, and
+ * times are {@link System#nanoTime}'s.
  */
 public final class Greetings {
   /** A client that says nothing for this long after its handshake had nothing to send before. */
@@ -32,16 +32,5 @@ public final class Greetings {
   public OptionalLong take(Channel channel) {
     Long ns = beganNs.remove(channel);
     return ns == null ? OptionalLong.empty() : OptionalLong.of(ns);
-  }
-
-  /**
-   * The earliest start, from {@code sinceNs} on and up to {@code untilNs}, that is still listed.
-   */
-  public long earliestNs(long sinceNs, long untilNs) {
-    long earliestNs = untilNs;
-    for (long ns : beganNs.values()) {
-      earliestNs = ns - sinceNs >= 0 && ns - earliestNs < 0 ? ns : earliestNs;
-    }
-    return earliestNs;
   }
 }

@@ -36,6 +36,7 @@ enum Traffic {
       return LOG;
     } else if (envelope.message() instanceof PostDesk.Ask
         || envelope.message() instanceof PostDesk.Report
+        || envelope.message() instanceof PostDesk.Logged
         || envelope.message() instanceof KeyClaims.Claim
         || envelope.message() instanceof KeyClaims.Ruling
         || envelope.message() instanceof LaneReach.Probe) {

@@ -1,5 +1,6 @@
 package io.slicewatch.server.runtime;
 
+import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.lane.PostDesk;
@@ -43,7 +44,7 @@ final class TestNode implements AutoCloseable {
   volatile long sweptNs = System.nanoTime();
 
   volatile boolean hasTurnedAway;
-  volatile PostDesk.@Nullable Kept kept;
+  volatile @Nullable KeptOut kept;
 
   private final FileDisk disk;
 
@@ -78,8 +79,8 @@ final class TestNode implements AutoCloseable {
         new Arrivals(
             port.greetings(),
             swept -> {
-              kept = swept.kept();
-              if (swept.turnedAway()) {
+              kept = swept.ever();
+              if (swept.lately() != null) {
                 hasTurnedAway = true;
               }
               sweptNs = swept.untilNs();

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.cluster;
 
+import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.lane.Post;
@@ -31,8 +32,7 @@ public final class Port {
   private final Context context;
   private final Queue<Waiting> socket = new ArrayDeque<>();
   private final long startedNs;
-  private boolean turnedAway;
-  private PostDesk.@Nullable Kept kept;
+  private @Nullable KeptOut turnedAway;
 
   Port(Host host, Operator operator) {
     this.host = host;
@@ -57,10 +57,8 @@ public final class Port {
     }
     for (Waiting next = socket.poll(); next != null; next = socket.poll()) {
       if (host.actor(desk) == null) {
-        turnedAway = true;
-        if (next.post.parts().getFirst().ownTimes() == null
-            && next.arrivedNs - startedNs < PostDesk.START_PATIENCE.toNanos()) {
-          kept = PostDesk.Kept.with(kept, next.arrivedNs - 1, host.monotonicNs());
+        if (next.post.parts().getFirst().ownTimes() == null) {
+          turnedAway = new KeptOut(next.arrivedNs - 1, host.monotonicNs()).and(turnedAway);
         }
         next.listener.accept(new Unavailable());
       } else {
@@ -75,8 +73,8 @@ public final class Port {
   private void keepSweeping() {
     read();
     if (host.actor(desk) != null) {
-      context.send(desk, new PostDesk.Swept(host.monotonicNs(), turnedAway, kept));
-      turnedAway = false;
+      context.send(desk, new PostDesk.Swept(host.monotonicNs(), false, turnedAway, turnedAway));
+      turnedAway = null;
     }
     host.schedule(SWEEP_EVERY_NS, this::keepSweeping);
   }

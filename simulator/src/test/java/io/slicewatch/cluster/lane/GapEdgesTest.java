@@ -76,22 +76,6 @@ class GapEdgesTest {
             stretch -> assertThat(stretch.gap().fromNs()).isEqualTo(promiseNs + 1));
   }
 
-  @Test
-  void aSlowUploadIsAGapForItsOwnTypesAndKeysAndMakesNobodyAwaitRetries() {
-    rig.run(3000);
-    Post slow = new Posted(RULES).event("", "login", "slow").unnumbered();
-    long nowNs = rig.nowNs();
-    send(slow.with(slow.parts(), new Post.Arrival(nowNs - 1500 * MS, nowNs, 0, 1490 * MS)));
-    Post prompt = new Posted(RULES).event("", "tick", "prompt").as(Post.Numbering.NODE, 9, 0, null);
-    send(prompt.with(prompt.parts(), new Post.Arrival(rig.nowNs(), rig.nowNs(), 0)));
-    rig.run(500);
-
-    assertThat(rig.transcript).containsExactly("Stretch", "slow", "Narrowed", "prompt");
-    Gap gap = ((GapNotice.Stretch) rig.notices.getFirst()).gap();
-    assertThat(gap.types()).containsExactly("login");
-    assertThat(gap.fromNs()).isEqualTo(nowNs - 1500 * MS);
-  }
-
   private void send(Post post) {
     rig.post(post);
     rig.run(200);

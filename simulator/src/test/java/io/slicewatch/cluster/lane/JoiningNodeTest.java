@@ -14,7 +14,7 @@ class JoiningNodeTest {
   private final LaneRig rig = new LaneRig();
 
   @Test
-  void postedTypesWaitForANodeWhoseProcessTheMapNames() {
+  void postedTypesWaitForItOnceItHasALease() {
     rig.tell(new Post.Expect(Set.of("tick")));
     long startNs = rig.nowNs();
     reportFor(3000);
@@ -22,6 +22,7 @@ class JoiningNodeTest {
 
     long joinedNs = rig.nowNs();
     rig.join(JOINING.withBoot(1));
+    rig.tell(JOINING.id(), new PostDesk.Report(1, joinedNs, 0, true, null));
     reportFor(3000);
 
     assertThat(rig.frontier.ofType("tick")).isLessThanOrEqualTo(joinedNs);
@@ -37,7 +38,7 @@ class JoiningNodeTest {
 
     rig.join(JOINING.withBoot(1));
     reportFor(300);
-    report(new PostDesk.Kept(turnedAwayNs, turnedAwayNs));
+    report(new KeptOut(turnedAwayNs, turnedAwayNs));
     reportFor(300);
 
     assertThat(rig.notices)
@@ -45,28 +46,13 @@ class JoiningNodeTest {
             notice instanceof GapNotice.Stretch stretch && stretch.gap().fromNs() <= turnedAwayNs);
   }
 
-  @Test
-  void butNotIfTheLaneWasWaitingForIt() {
-    rig.tell(new Post.Expect(Set.of("tick")));
-    reportFor(1000);
-    rig.join(JOINING.withBoot(1));
-    reportFor(300);
-    long arrivedNs = rig.nowNs();
-    reportFor(3000);
-
-    report(new PostDesk.Kept(arrivedNs, rig.nowNs()));
-    reportFor(300);
-
-    assertThat(rig.notices).isEmpty();
-  }
-
-  private void report(PostDesk.Kept kept) {
-    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), kept.untilNs(), 0, 0, kept));
+  private void report(KeptOut kept) {
+    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), 0, true, kept));
   }
 
   private void reportFor(int ms) {
     for (int left = ms; left > 0; left -= 100) {
-      rig.tell(new PostDesk.Report(1, rig.nowNs(), 0, 0, 0));
+      rig.tell(new PostDesk.Report(1, rig.nowNs(), 0, true, null));
       rig.run(100);
     }
   }

@@ -147,7 +147,7 @@ class KeyClaimsTest {
             .as(Post.Numbering.KEY, Post.hash(key + source), 5, null);
     long nowNs = node.monotonicNs();
     return new PostDesk.Submit(
-        post, false, true, nowNs, nowNs, Integer.MAX_VALUE, null, 0, null, key);
+        post, false, true, nowNs, nowNs, Integer.MAX_VALUE, null, null, key);
   }
 
   private Message post(String source, long key) {

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.runtime.Message;
@@ -81,12 +85,17 @@ class PostDeskTest {
   void andEveryLaneIsToldThatAPostWasTurnedAway() {
     answer(BUSY);
     answer(BUSY);
-    operator.ask(PostDesk.address(node), new PostDesk.Ask(), answers::add);
-    world.runFor(Duration.ofMillis(300));
+    Set<Address> told = new HashSet<>();
+    world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (message instanceof PostDesk.Report report && report.keptOut() != null) {
+            told.add(to);
+          }
+        });
+    world.runFor(Duration.ofMillis(500));
 
-    assertThat(answers.getLast())
-        .isInstanceOfSatisfying(
-            PostDesk.Report.class, report -> assertThat(report.turnedAwayNs()).isPositive());
+    assertThat(told).containsAll(cluster.map().lanes().stream().map(LogChain::primary).toList());
   }
 
   private void answer(LaneMessage answer) {

@@ -79,8 +79,9 @@ class UnawaitedPostsTest {
   private void postSlowly() {
     Post post = new Posted(RuleSet.compile(RULES)).event("", "capture", "first").unnumbered();
     long nowNs = rig.nowNs();
+    rig.tell(new PostDesk.Report(1, nowNs - 900 * MS - 1, 0, true, null));
     rig.tell(new Post.Expect(Set.of("hold", "capture")));
-    rig.post(post.with(post.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0, 890 * MS)));
+    rig.post(post.with(post.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0)));
   }
 
   private void otherLaneHasHad(Map<String, Long> firstUseNs) {

@@ -1,0 +1,165 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Makes trouble that could have kept posts out a gap, without keys, for all the posted types.
+ *
+ * <p>Nothing marks a retry as old, or as a repeat if it has no key. So the gap starts where the
+ * trouble did, and lasts until clients have had time to retry. Rules can weigh events that may have
+ * moved only in a gap with an end, so lasting trouble is logged in pieces that join.
+ *
+ * <p>Trouble that no post is known to have met is only suspected. It becomes a gap if a post
+ * arrives between its start and the end of the time for retries, and otherwise leaves no trace.
+ */
+final class PostTrouble {
+  // Clients back off, so they retry within about as long again as the trouble has lasted. After a
+  // node's death they may also have to time out.
+  private static final long SHORTEST_RETRY_NS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_RETRY_NS = Duration.ofSeconds(15).toNanos();
+
+  /** Trouble is extended by this much more, so that it is logged at most once a second. */
+  private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
+
+  private final ClusterClock clock;
+  private final Draft draft;
+  private final SourceGaps gaps;
+  private final PostedTypes types;
+  private long lastPostNs;
+
+  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
+    this.clock = clock;
+    this.draft = draft;
+    this.gaps = gaps;
+    this.types = types;
+  }
+
+  /** Posts were kept out, perhaps long ago. */
+  void keptOut(KeptOut posts) {
+    long untilNs = posts.untilNs() + retryNs(posts.fromNs(), posts.untilNs());
+    // Slow answers matter only if a client had more to send.
+    boolean isGap = !posts.wereOnlySlow() || lastPostNs > posts.fromNs() + Protocol.MAX_ERROR_NS;
+    if (untilNs >= clock.nowNs()) {
+      extend(posts.fromNs(), untilNs, isGap);
+    }
+    if (isGap) {
+      logGap(posts.fromNs(), Math.min(untilNs, clock.nowNs()), untilNs + STEP_NS);
+    }
+  }
+
+  /**
+   * A node has not been heard since this time. Call this for as long as that is so.
+   *
+   * @param isGap whether it is likely to have posts
+   */
+  void nodeIsSilent(long sinceNs, boolean isGap) {
+    suspect(sinceNs, retryNs(sinceNs, clock.nowNs()), isGap);
+  }
+
+  /** Posts that were sent since this time may have gone to a process that will never answer. */
+  void processIsGone(long sinceNs, boolean hadLease) {
+    suspect(sinceNs, LONGEST_RETRY_NS, hadLease);
+  }
+
+  /** A post has come, which may be a retry whether or not it is accepted. */
+  void postArrived(Post.Arrival arrival) {
+    lastPostNs = Math.max(lastPostNs, arrival.readNs() + arrival.errorNs());
+    if (lasts()) {
+      extend(trouble().sinceNs(), 0, true);
+      logGap();
+    }
+  }
+
+  /** Call this with each next frontier, so that none passes the trouble before its gap is there. */
+  void beforeFrontier(LaneFrontier next) {
+    LaneFrontier before = draft.state().frontier();
+    if (lasts()
+        && trouble().isGap()
+        && types.all().stream().anyMatch(type -> next.ofType(type) > before.ofType(type))) {
+      logGap();
+    }
+  }
+
+  /** Whether the gap runs without a break from this time until now. */
+  boolean covers(long sinceNs) {
+    return draft.state().postGap().covers(types.all(), sinceNs, clock.nowNs());
+  }
+
+  /**
+   * A gap is logged ahead of the clock. Once it may have been dismissed, it must not stand for
+   * trouble that comes later. Dismissing all gaps also answers for the retries that are still due.
+   */
+  void dismissed(long gapId) {
+    if (lasts()) {
+      long sinceNs = Math.max(trouble().sinceNs(), types.frontierNs() + 1);
+      draft.note(
+          gapId == Gap.ALL
+              ? Note.Trouble.NONE
+              : new Note.Trouble(
+                  trouble().isGap() ? sinceNs : trouble().sinceNs(),
+                  trouble().untilNs(),
+                  trouble().isGap()));
+    }
+    Note.PostGap logged = draft.state().postGap();
+    if (logged.untilNs() > types.frontierNs()) {
+      draft.note(new Note.PostGap(logged.types(), logged.fromNs(), types.frontierNs()));
+    }
+  }
+
+  private Note.Trouble trouble() {
+    return draft.state().trouble();
+  }
+
+  private boolean lasts() {
+    return clock.nowNs() <= trouble().untilNs();
+  }
+
+  private long retryNs(long sinceNs, long untilNs) {
+    long firstNs = lasts() ? Math.min(sinceNs, trouble().sinceNs()) : sinceNs;
+    return Math.clamp(untilNs - firstNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS);
+  }
+
+  private void suspect(long sinceNs, long retryNs, boolean isGap) {
+    // Trouble is noticed only after it has begun, so a retry may have come first.
+    extend(sinceNs, clock.nowNs() + retryNs, isGap || lastPostNs >= sinceNs);
+    if (lastPostNs >= sinceNs) {
+      logGap();
+    }
+  }
+
+  private void extend(long sinceNs, long untilNs, boolean isGap) {
+    Note.Trouble old = lasts() ? trouble() : new Note.Trouble(sinceNs, 0, false);
+    Note.Trouble next =
+        new Note.Trouble(
+            Math.min(sinceNs, old.sinceNs()),
+            untilNs > old.untilNs() ? untilNs + STEP_NS : old.untilNs(),
+            isGap || old.isGap());
+    if (!next.equals(trouble())) {
+      draft.note(next);
+    }
+  }
+
+  private void logGap() {
+    logGap(trouble().sinceNs(), clock.nowNs(), trouble().untilNs());
+  }
+
+  /** Logs a gap up to {@code untilNs}, unless the log has one as far as {@code neededNs}. */
+  private void logGap(long fromNs, long neededNs, long untilNs) {
+    List<String> all = types.all();
+    Note.PostGap logged = draft.state().postGap();
+    if (all.isEmpty() || logged.covers(all, fromNs, neededNs)) {
+      return;
+    }
+    boolean continues = logged.covers(all, fromNs, fromNs);
+    long startNs = continues ? logged.untilNs() + 1 : fromNs;
+    // A causal tag can place an event this far after its arrival.
+    gaps.stretch(Posts.HOST, all, startNs, untilNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+    if (untilNs >= logged.untilNs()) {
+      draft.note(new Note.PostGap(all, continues ? logged.fromNs() : fromNs, untilNs));
+    }
+  }
+}

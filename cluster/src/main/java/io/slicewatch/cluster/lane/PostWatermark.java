@@ -1,0 +1,163 @@
+package io.slicewatch.cluster.lane;
+
+import static java.util.Objects.requireNonNull;
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Context;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the frontier of the posted types behind the posts that nodes have yet to pass on.
+ *
+ * <p>A node that has lately had a post holds a <em>lease</em>, which the log records. The
+ * <em>watermark</em> is the time up to which all the holders have {@linkplain PostDesk.Report
+ * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long
+ * as it may be alive: it may be cut off together with its clients.
+ *
+ * <p>Other nodes hold nothing back. They are asked seldom, and only so that the lane knows their
+ * last word if they fail.
+ */
+final class PostWatermark {
+  /** A watermark stays this far behind the clock, so that another node has time to take a lease. */
+  private static final long SLACK_NS = Duration.ofMillis(600).toNanos();
+
+  /** A node that has left a question unanswered for this long may be keeping posts out. */
+  private static final long SILENCE_NS = Duration.ofMillis(1200).toNanos();
+
+  /** A silent holder is waited for this long, unless a gap already stands for its posts. */
+  private static final long PATIENCE_NS = Duration.ofSeconds(5).toNanos();
+
+  private static final long ASK_ALL_EVERY_NS = Duration.ofSeconds(1).toNanos();
+
+  /** A node's last word. */
+  private record Word(long bootId, long doneNs, long errorNs, long heardNs) {}
+
+  private final Context context;
+  private final ClusterClock clock;
+  private final Draft draft;
+  private final PostedTypes types;
+  private final PostTrouble trouble;
+  private final Map<Integer, Word> wordByNode = new TreeMap<>();
+  private long askedAllNs;
+
+  PostWatermark(
+      Context context, ClusterClock clock, Draft draft, PostedTypes types, PostTrouble trouble) {
+    this.context = context;
+    this.clock = clock;
+    this.draft = draft;
+    this.types = types;
+    this.trouble = trouble;
+    leases().forEach((node, boot) -> wordByNode.put(node, new Word(boot, types.frontierNs(), 0, clock.nowNs())));
+  }
+
+  /** Call this every tick. */
+  void ask(ClusterMap map) {
+    if (types.all().isEmpty() && leases().isEmpty()) {
+      wordByNode.clear();
+      return;
+    }
+    long nowNs = clock.nowNs();
+    boolean asksAll = Math.abs(nowNs - askedAllNs) >= ASK_ALL_EVERY_NS;
+    askedAllNs = asksAll ? nowNs : askedAllNs;
+    for (Member node : map.members()) {
+      if (node.up() && node.bootId() != Member.NO_BOOT) {
+        wordByNode.putIfAbsent(node.id(), new Word(node.bootId(), nowNs - SLACK_NS, 0, nowNs));
+      }
+      if (hasLease(node.id()) || (asksAll && node.up())) {
+        context.send(PostDesk.address(node.id()), new PostDesk.Ask());
+      }
+    }
+    new TreeMap<>(wordByNode).forEach((node, last) -> check(map, node, last));
+  }
+
+  private void check(ClusterMap map, int node, Word last) {
+    boolean hasLeft = map.member(node) == null;
+    if (hasLease(node) ? hasLeft : !hasLeft && !map.isUp(node)) {
+      trouble.processIsGone(last.doneNs + 1, hasLease(node));
+      forget(node);
+    } else if (hasLeft) {
+      forget(node);
+    } else if (clock.nowNs() - last.heardNs > SILENCE_NS + (hasLease(node) ? 0 : ASK_ALL_EVERY_NS)) {
+      trouble.nodeIsSilent(last.doneNs + 1, false);
+    }
+  }
+
+  void heard(int node, PostDesk.Report report) {
+    Word before =
+        wordByNode.put(node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
+    if (before != null && before.bootId != report.bootId()) {
+      trouble.processIsGone(before.doneNs + 1, hasLease(node));
+    }
+    noteLease(node, report.hasLease() ? report.bootId() : Member.NO_BOOT);
+    KeptOut posts = report.keptOut();
+    if (posts != null) {
+      trouble.keptOut(posts);
+      draft.afterCommit(() -> context.send(PostDesk.address(node), new PostDesk.Logged(posts)));
+    }
+  }
+
+  /** Holds the posted types in the next frontier at the watermark. */
+  LaneFrontier hold(LaneFrontier next) {
+    long watermarkNs = leases().isEmpty() ? Long.MAX_VALUE : clock.nowNs() - SLACK_NS;
+    for (int node : leases().keySet()) {
+      Word last = requireNonNull(wordByNode.get(node));
+      if (isOverdue(last)) {
+        trouble.nodeIsSilent(last.doneNs + 1, true);
+      } else {
+        watermarkNs = Math.min(watermarkNs, last.doneNs);
+      }
+    }
+    Map<String, Long> limits = new HashMap<>();
+    for (String type : types.all()) {
+      limits.put(type, watermarkNs);
+    }
+    LaneFrontier held = next.holding(limits, draft.state().frontier());
+    trouble.beforeFrontier(held);
+    return held;
+  }
+
+  /** How wrong the clock of any node that takes posts may be. */
+  long greatestErrorNs() {
+    return wordByNode.values().stream().mapToLong(Word::errorNs).reduce(clock.errorNs(), Math::max);
+  }
+
+  /** The holders of leases that keep a gap going. */
+  List<Integer> overdueNodes() {
+    return leases().keySet().stream().filter(node -> isOverdue(requireNonNull(wordByNode.get(node)))).toList();
+  }
+
+  /** An operator answers for the posts of those nodes. One that returns still tells of them. */
+  void forgetOverdueNodes() {
+    overdueNodes().forEach(this::forget);
+  }
+
+  private boolean isOverdue(Word holder) {
+    long behindNs = clock.nowNs() - holder.doneNs;
+    boolean isSilent = clock.nowNs() - holder.heardNs > SILENCE_NS;
+    return isSilent && (behindNs > PATIENCE_NS || trouble.covers(holder.doneNs + 1));
+  }
+
+  private void forget(int node) {
+    wordByNode.remove(node);
+    noteLease(node, Member.NO_BOOT);
+  }
+
+  private void noteLease(int node, long bootId) {
+    if (leases().getOrDefault(node, Member.NO_BOOT) != bootId) {
+      draft.note(new Note.Lease(node, bootId));
+    }
+  }
+
+  private boolean hasLease(int node) {
+    return leases().containsKey(node);
+  }
+
+  private Map<Integer, Long> leases() {
+    return draft.state().leases();
+  }
+}

@@ -1,0 +1,56 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** The event types that clients post without promises, as a lane's log remembers them. */
+final class PostedTypes {
+  private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
+  private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
+
+  private final ClusterClock clock;
+  private final Draft draft;
+
+  PostedTypes(ClusterClock clock, Draft draft) {
+    this.clock = clock;
+    this.draft = draft;
+  }
+
+  void add(Collection<String> types) {
+    long nowNs = clock.nowNs();
+    for (String type : types) {
+      if (nowNs - draft.state().postedNs().getOrDefault(type, 0L) > NOTED_EVERY_NS) {
+        draft.note(new Note.Posted(type, nowNs));
+      }
+    }
+  }
+
+  /** They are forgotten by the frontier's time, so that a long outage forgets none. */
+  List<String> all() {
+    if (draft.state().postedNs().isEmpty()) {
+      return List.of();
+    }
+    LaneFrontier frontier = draft.state().frontier();
+    return draft.state().postedNs().entrySet().stream()
+        .filter(posted -> frontier.ofType(posted.getKey()) - posted.getValue() < REMEMBERED_NS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Whether a type's frontier may have got where it is before anyone waited for its posts. */
+  boolean isNew(String type) {
+    return draft.state().postedNs().getOrDefault(type, Long.MAX_VALUE)
+        > draft.state().frontier().ofType(type);
+  }
+
+  /** The latest watermark of posts that the logged frontier proves. */
+  long frontierNs() {
+    List<String> all = all();
+    List<String> awaited = all.stream().filter(type -> !isNew(type)).toList();
+    LaneFrontier frontier = draft.state().frontier();
+    return awaited.isEmpty() ? frontier.ofAll(all) : frontier.ofAny(awaited);
+  }
+}

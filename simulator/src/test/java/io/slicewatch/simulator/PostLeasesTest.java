@@ -1,0 +1,213 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trouble at one node, which has lately had posts without times or has not. */
+class PostLeasesTest extends ClusterScenario {
+  private static final String TEXT =
+      """
+      event hold(id: key) event capture(id: key) event charge(id: key)
+      rule settled per id { expect hold followed by capture within 5s }
+      rule once per id {
+        state start   { on charge -> charged }
+        state charged { on charge fail "twice"  after 20s -> done }
+      }
+      """;
+  private static final RuleSet RULES = RuleSet.compile(TEXT);
+
+  private final Operator operator = new Operator(cluster);
+
+  /** It holds no copy of a lane, so that its trouble is its own. */
+  private final int troubled;
+
+  private final int healthy;
+
+  PostLeasesTest() {
+    super(new Shape(6, 6, 2, 2, 1L << 30, Duration.ofSeconds(30)), TEXT);
+    run(20_000);
+    troubled =
+        IntStream.range(0, 6)
+            .filter(node ->
+                cluster.map().lanes().stream()
+                    .noneMatch(lane -> lane.open().holders().contains(node)))
+            .max()
+            .orElseThrow();
+    healthy = (troubled + 1) % 6;
+    post(healthy, "hold", "first");
+    post(healthy, "capture", "first");
+    post(healthy, "charge", "first");
+    run(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 200", "true, 1000", "true, 8000", "false, 500", "false, 1000", "false, 8000"})
+  void aRetryAfterALossOfPowerIsNotBlamed(boolean hasLease, int patienceMs) {
+    post(hasLease ? troubled : healthy, "hold", "a");
+    run(4900);
+    world.host(troubled).losePower();
+    run(patienceMs);
+    post(healthy, "capture", "a");
+    run(3000);
+    cluster.boot(world.host(troubled));
+
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsAPostThatIsCutOffWithItsNode(boolean hasLease) {
+    post(hasLease ? troubled : healthy, "hold", "a");
+    run(1500);
+    world.network().isolate(troubled);
+    run(300);
+    assertThat(submit(troubled, "capture", "a", 0)).isInstanceOf(PostDesk.Unanswered.class);
+    run(120_000);
+    world.network().healAll();
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostHoldersGapOutlivesFailoversUntilItIsDrainedOrDismissed(boolean isDrained) {
+    post(troubled, "charge", "second");
+    run(1000);
+    world.host(troubled).losePower();
+    run(30_000);
+    var primary = world.host(cluster.map().log(0).primary().node());
+    primary.kill();
+    cluster.boot(primary);
+    run(90_000);
+    post(healthy, "hold", "a");
+    run(7000);
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts()).anyMatch(each -> each.binding().containsValue("a"));
+
+    if (isDrained) {
+      operator.await(new Request.Drain(troubled, false));
+    } else {
+      cluster
+          .map()
+          .lanes()
+          .forEach(
+              lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
+    }
+    plant();
+    assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLossOfANodeWithoutALeaseDelaysNothing(boolean onceHadOne) {
+    post(onceHadOne ? troubled : healthy, "charge", "second");
+    run(onceHadOne ? 602_000 : 2000);
+    post(healthy, "hold", "a");
+    run(4000);
+    world.host(troubled).losePower();
+    run(3000);
+
+    assertThat(standing()).containsExactly("a");
+    run(30_000);
+    assertThat(subscriber.verdicts()).hasSize(1);
+  }
+
+  @Test
+  void noAcceptedPostIsCalledLateAroundTheEndOfAGap() {
+    post(troubled, "charge", "second");
+    world.host(troubled).pause();
+    run(2000);
+    world.host(troubled).resume();
+    for (int i = 0; i < 80; i++) {
+      assertThat(submit(healthy, "hold", "k" + i, 700)).isInstanceOf(Post.Taken.class);
+      run(100);
+    }
+    plant();
+
+    assertThat(subscriber.verdicts())
+        .flatMap(Verdict::gaps)
+        .allMatch(gap -> gap.cause().equals("delayed"));
+    assertThat(standing()).contains("planted");
+  }
+
+  @Test
+  void aRetryWithoutAKeyAfterA503IsNoViolation() {
+    world.network().setFilter((_, to, message) -> to.equals(PostDesk.address(troubled)) && !(message instanceof PostDesk.Ask));
+    assertThat(submit(troubled, "charge", "a", 0)).isInstanceOf(PostDesk.Unanswered.class);
+    world.network().setFilter((_, _, _) -> false);
+    post(healthy, "charge", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  /** The first try is older than the node's last word, and so than the gap. */
+  @Test
+  void norIsOneWhoseAnswerWasLostWithItsNode() {
+    post(troubled, "charge", "a");
+    run(1000);
+    world.host(troubled).losePower();
+    run(2000);
+    post(healthy, "charge", "a");
+    cluster.boot(world.host(troubled));
+    run(50_000);
+    post(healthy, "charge", "planted");
+    post(healthy, "charge", "planted");
+    run(2000);
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  private void assertOnlyAPlantedViolationStands() {
+    plant();
+    assertThat(standing()).containsExactly("planted");
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> !each.isViolation() && each.binding().containsValue("a"));
+  }
+
+  private void plant() {
+    run(45_000);
+    post(healthy, "hold", "planted");
+    run(7000);
+  }
+
+  /** The keys of the violations that have not been withdrawn. */
+  private List<String> standing() {
+    return subscriber.violations().stream()
+        .filter(violation ->
+            subscriber.verdicts().stream()
+                .noneMatch(other -> violation.id().equals(other.withdraws())))
+        .flatMap(violation -> violation.binding().values().stream())
+        .toList();
+  }
+
+  private void post(int node, String type, String key) {
+    assertThat(submit(node, type, key, 0)).isInstanceOf(Post.Taken.class);
+  }
+
+  private Message submit(int node, String type, String key, int waitedMs) {
+    long nowNs = world.host(node).monotonicNs();
+    Post post = new Posted(RULES).event("shop", type, key).unnumbered();
+    var submit = new PostDesk.Submit(post, false, false, nowNs - waitedMs * 1_000_000L, nowNs);
+    return operator.await(PostDesk.address(node), submit, Duration.ofSeconds(15)).orElseThrow();
+  }
+}
