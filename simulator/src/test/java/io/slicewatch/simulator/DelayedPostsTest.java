@@ -152,7 +152,8 @@ class DelayedPostsTest {
                     new LaneMessage.Query(false),
                     Duration.ofSeconds(1))
                 .orElseThrow();
-    assertThat(Duration.ofNanos(lane.nowNs() - lane.frontier().leastNs())).isLessThan(Duration.ofSeconds(1));
+    assertThat(Duration.ofNanos(lane.nowNs() - lane.frontier().leastNs()))
+        .isLessThan(Duration.ofSeconds(1));
     assertThat(verdicts()).isNotEmpty().containsOnly("* delayed");
   }
 

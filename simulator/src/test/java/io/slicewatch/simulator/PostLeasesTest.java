@@ -110,8 +110,7 @@ class PostLeasesTest extends ClusterScenario {
       cluster
           .map()
           .lanes()
-          .forEach(
-              lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
+          .forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
     }
     plant();
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
@@ -152,7 +151,10 @@ class PostLeasesTest extends ClusterScenario {
 
   @Test
   void aRetryWithoutAKeyAfterA503IsNoViolation() {
-    world.network().setFilter((_, to, message) -> to.equals(PostDesk.address(troubled)) && !(message instanceof PostDesk.Ask));
+    world
+        .network()
+        .setFilter((_, to, message) ->
+            to.equals(PostDesk.address(troubled)) && !(message instanceof PostDesk.Ask));
     assertThat(submit(troubled, "charge", "a", 0)).isInstanceOf(PostDesk.Unanswered.class);
     world.network().setFilter((_, _, _) -> false);
     post(healthy, "charge", "a");

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
@@ -18,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step that the scout has called a violation must not be called inconclusive afterwards. */
 class ScoutAndClockGapTest extends ClusterScenario {
@@ -113,9 +112,7 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(200);
     postEnter("a");
     run(1_300);
-    assertThat(subscriber.violations())
-        .as("the scout's")
-        .isEmpty();
+    assertThat(subscriber.violations()).as("the scout's").isEmpty();
     postEnter("b");
     idle.resume();
     run(30_000);
@@ -141,10 +138,10 @@ class ScoutAndClockGapTest extends ClusterScenario {
   }
 
   private void postEnter(String id) {
- postEnter(cluster.map().log(0).primary().node(), id);
- }
+    postEnter(cluster.map().log(0).primary().node(), id);
+  }
 
- private void postEnter(int node, String id) {
+  private void postEnter(int node, String id) {
     Post post = new Posted(RuleSet.compile(RULES)).event("client", "enter", id).unnumbered();
     long nowNs = world.host(node).monotonicNs();
     PostDesk.Submit submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);

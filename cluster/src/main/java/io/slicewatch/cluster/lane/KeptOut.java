@@ -22,6 +22,6 @@ public record KeptOut(long fromNs, long untilNs, boolean wereOnlySlow) {
         : new KeptOut(
             fromNs - other.fromNs < 0 ? fromNs : other.fromNs,
             untilNs - other.untilNs > 0 ? untilNs : other.untilNs,
- wereOnlySlow && other.wereOnlySlow);
+            wereOnlySlow && other.wereOnlySlow);
   }
 }

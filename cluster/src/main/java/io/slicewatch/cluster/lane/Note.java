@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.Set;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A record of a lane's log that is not for shards. */

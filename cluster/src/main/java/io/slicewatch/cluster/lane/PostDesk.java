@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -19,6 +18,7 @@ import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -287,9 +287,7 @@ public final class PostDesk implements Actor {
     long offsetNs = clock.nowNs() - context.monotonicNs();
     Post.Arrival arrival =
         new Post.Arrival(
-            earliestAt(submit.earliestNs()),
-            submit.readNs() + offsetNs,
-            clock.errorNs());
+            earliestAt(submit.earliestNs()), submit.readNs() + offsetNs, clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
     int lane = laneOf(Post.hash(Objects.requireNonNullElse(submit.home(), first.source()))).id();

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -16,8 +17,8 @@ import java.util.TreeMap;
  *
  * <p>A node that has lately had a post holds a <em>lease</em>, which the log records. The
  * <em>watermark</em> is the time up to which all the holders have {@linkplain PostDesk.Report
- * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long
- * as it may be alive: it may be cut off together with its clients.
+ * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long as
+ * it may be alive: it may be cut off together with its clients.
  *
  * <p>Other nodes hold nothing back. They are asked seldom, and only so that the lane knows their
  * last word if they fail.
@@ -52,7 +53,9 @@ final class PostWatermark {
     this.draft = draft;
     this.types = types;
     this.trouble = trouble;
-    leases().forEach((node, boot) -> wordByNode.put(node, new Word(boot, types.frontierNs(), 0, clock.nowNs())));
+    leases()
+        .forEach((node, boot) ->
+            wordByNode.put(node, new Word(boot, types.frontierNs(), 0, clock.nowNs())));
   }
 
   /** Call this every tick. */
@@ -82,14 +85,16 @@ final class PostWatermark {
       forget(node);
     } else if (hasLeft) {
       forget(node);
-    } else if (clock.nowNs() - last.heardNs > SILENCE_NS + (hasLease(node) ? 0 : ASK_ALL_EVERY_NS)) {
+    } else if (clock.nowNs() - last.heardNs
+        > SILENCE_NS + (hasLease(node) ? 0 : ASK_ALL_EVERY_NS)) {
       trouble.nodeIsSilent(last.doneNs + 1, false);
     }
   }
 
   void heard(int node, PostDesk.Report report) {
     Word before =
-        wordByNode.put(node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
+        wordByNode.put(
+            node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
     if (before != null && before.bootId != report.bootId()) {
       trouble.processIsGone(before.doneNs + 1, hasLease(node));
     }
@@ -128,7 +133,9 @@ final class PostWatermark {
 
   /** The holders of leases that keep a gap going. */
   List<Integer> overdueNodes() {
-    return leases().keySet().stream().filter(node -> isOverdue(requireNonNull(wordByNode.get(node)))).toList();
+    return leases().keySet().stream()
+        .filter(node -> isOverdue(requireNonNull(wordByNode.get(node))))
+        .toList();
   }
 
   /** An operator answers for the posts of those nodes. One that returns still tells of them. */

@@ -298,7 +298,8 @@ final class Posts {
     if (post.arrival() != null && !types.isEmpty()) {
       earliestNs = Math.min(earliestNs, refusedFromNs);
       // A type's first post is a newcomer's, and puts only its own keys in doubt.
-      boolean wasPassed = mayBeLate && earliestNs < latestOpenNs && types.stream().noneMatch(postedTypes::isNew);
+      boolean wasPassed =
+          mayBeLate && earliestNs < latestOpenNs && types.stream().noneMatch(postedTypes::isNew);
       postedTypes.add(awaited(post, types));
       if (wasPassed || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
         trouble.keptOut(new KeptOut(earliestNs, nowNs));

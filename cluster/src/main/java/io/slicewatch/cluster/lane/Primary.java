@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -134,7 +134,17 @@ final class Primary implements ClientListener {
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps);
-    posts = new Posts(draft, clock, postedSources, watch, intake, postedTypes, postTrouble, postWatermark, refusedPosts);
+    posts =
+        new Posts(
+            draft,
+            clock,
+            postedSources,
+            watch,
+            intake,
+            postedTypes,
+            postTrouble,
+            postWatermark,
+            refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
 
@@ -401,7 +411,8 @@ final class Primary implements ClientListener {
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
+      draft.frontier(
+          marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }

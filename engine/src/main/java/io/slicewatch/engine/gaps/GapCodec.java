@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** The binary form of a notice: a version, a kind, its place in time, then its own fields. */
 final class GapCodec {
@@ -62,8 +61,7 @@ final class GapCodec {
     if (notice instanceof Dismissed word && word.loggedNs() != Long.MAX_VALUE) {
       return encodeAsLogged(word);
     }
-    ByteBuffer out =
-        ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
+    ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
     if (notice instanceof Stretch stretch && stretch.openGapId() != 0) {
       out.put((byte) VERSION).put((byte) STRETCH_DURING).putLong(notice.atNs());
       out.putLong(stretch.openGapId());

@@ -98,8 +98,7 @@ final class HeldBack {
   void release(RuleShape shape, Predicate<Cause> isStillHeld, VerdictSink sink) {
     for (Held held :
         select(each ->
-            (!timeline.allows(each.cause)
-                    || timeline.spares(each.timeNs, each.cause, shape))
+            (!timeline.allows(each.cause) || timeline.spares(each.timeNs, each.cause, shape))
                 && !isStillHeld.test(each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);

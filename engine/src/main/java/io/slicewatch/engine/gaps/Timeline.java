@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -242,7 +241,7 @@ final class Timeline {
         && closed.stream()
             .filter(entry -> entry.reach.overlaps(cause))
             .allMatch(entry ->
-entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
+                entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
   }
 
   private boolean closedAllows(Cause cause) {

@@ -39,7 +39,10 @@ final class Unmoved {
       return true;
     }
     Instance row = cases.rowOf(binding);
-    if (row == null || (isDelayed && types != 0) || cases.isTangled(binding) || edges.hasRacedToEffect(binding, step)) {
+    if (row == null
+        || (isDelayed && types != 0)
+        || cases.isTangled(binding)
+        || edges.hasRacedToEffect(binding, step)) {
       return false;
     }
     Instance.Story story = row.story();

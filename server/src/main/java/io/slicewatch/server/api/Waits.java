@@ -286,11 +286,7 @@ final class Waits {
       String posts =
           "lane %d has a gap for posted types until node %d accounts for its posts"
               .formatted(chain.id(), node);
-      waits.add(
-          Wait.onNodes(
-              posts,
-              List.of(node),
-              "slicewatch gaps dismiss --all"));
+      waits.add(Wait.onNodes(posts, List.of(node), "slicewatch gaps dismiss --all"));
     }
   }
 

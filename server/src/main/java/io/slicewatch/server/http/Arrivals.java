@@ -1,10 +1,10 @@
 package io.slicewatch.server.http;
 
-import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.net.Greetings;
 import io.slicewatch.server.net.KernelWaits;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * stood still. A post that is read just after such a stall may have come at any moment of it. Any
  * other post has waited only as long as the kernel says.
  *
- * <p>A post arrives with its last byte, so nobody waits for one that is half sent. If the node stood
- * still after a post or its handshake had begun, the post may have been whole but for that.
+ * <p>A post arrives with its last byte, so nobody waits for one that is half sent. If the node
+ * stood still after a post or its handshake had begun, the post may have been whole but for that.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -256,7 +256,9 @@ public final class Arrivals {
     tickBeforeNs = tickNs;
     tickNs = nowNs;
     long untilNs = nowNs - backlogEndNs < 0 ? stallStartNs : tickBeforeNs;
-    queued.removeIf(request -> nowNs - request.beganNs >= SWEEP_PATIENCE_NS || (!request.isSuspended && request.resumedNs - tickBeforeNs < 0));
+    queued.removeIf(request ->
+        nowNs - request.beganNs >= SWEEP_PATIENCE_NS
+            || (!request.isSuspended && request.resumedNs - tickBeforeNs < 0));
     for (Incoming request : queued) {
       untilNs = earlier(untilNs, request.beganNs);
     }

@@ -1,6 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import java.util.concurrent.Executors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +16,6 @@ import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
-import io.slicewatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -28,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -245,7 +244,12 @@ class ArrivalsTest {
         public int read(byte[] into, int offset, int length) throws IOException {
           int read = super.read(into, offset, length);
           if (stalledNs == 0) {
-            stalledNs = node.port.loop().submit(ArrivalsTest::pauseFromTheMiddle).syncUninterruptibly().getNow();
+            stalledNs =
+                node.port
+                    .loop()
+                    .submit(ArrivalsTest::pauseFromTheMiddle)
+                    .syncUninterruptibly()
+                    .getNow();
             LockSupport.parkNanos(PAUSE_NS);
           }
           return read;

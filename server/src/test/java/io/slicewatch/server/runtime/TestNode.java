@@ -1,9 +1,8 @@
 package io.slicewatch.server.runtime;
 
-import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;

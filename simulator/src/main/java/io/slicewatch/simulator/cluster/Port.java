@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.cluster;
 
-import io.slicewatch.cluster.lane.KeptOut;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;

@@ -146,8 +146,7 @@ class KeyClaimsTest {
             .event(source, "tick", source)
             .as(Post.Numbering.KEY, Post.hash(key + source), 5, null);
     long nowNs = node.monotonicNs();
-    return new PostDesk.Submit(
-        post, false, true, nowNs, nowNs, Integer.MAX_VALUE, null, null, key);
+    return new PostDesk.Submit(post, false, true, nowNs, nowNs, Integer.MAX_VALUE, null, null, key);
   }
 
   private Message post(String source, long key) {

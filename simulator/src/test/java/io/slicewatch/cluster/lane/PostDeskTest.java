@@ -1,11 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.runtime.Address;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
@@ -16,8 +14,10 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
