@@ -66,6 +66,7 @@ final class Intake {
   private int runEnd;
   private int runCount;
   private int runLost;
+  private int runMisfits;
   private int runBodyOffset;
   private final byte[] runOpening = new byte[BlockWriter.MAX_OVERHEAD_BYTES];
   private int runOpeningLength;
@@ -106,7 +107,8 @@ final class Intake {
     }
     long endSequence = frame.firstSequence() + frame.count();
     if (endSequence > source.nextSequence) {
-      watch.heard(source);
+      long refusedBefore = source.refused;
+      long takenBefore = source.events;
       try {
         takeRecords(source, frame, bytes, nowNs, horizonNs, refusals);
       } catch (WireException malformed) {
@@ -114,6 +116,7 @@ final class Intake {
         refuseMalformed(source, endSequence, Math.max(nowNs, source.lastNs), refusals);
       }
       logUnsure(source);
+      watch.sent(source, source.refused > refusedBefore && source.events == takenBefore);
       watch.promised(source, source.impliedPromiseNs(), nowNs);
     }
     if (source.nextSequence >= endSequence) {
@@ -188,6 +191,10 @@ final class Intake {
           cursor.assumeLift(liftNs);
         }
         extendRun(declared, schema, timeNs);
+        if (source.misfits != null && isEvent && source.misfits.isMisfit(cursor)) {
+          runMisfits++;
+          refusals.refused(sequence, 1, DropReason.MALFORMED);
+        }
         if (timeNs - cursor.earlyNs() <= frontier.commonNs()) {
           noteIfPartlyLate(source, sequence, frontier.ofType(declared.names.get(schema)));
         }
@@ -290,7 +297,11 @@ final class Intake {
     if (runLost > 0) {
       draft.note(new Note.Lost(runLost));
     }
+    if (runMisfits > 0) {
+      draft.note(new Note.Skipped(source.ref(), source.nextSequence, runMisfits, false));
+    }
     runCount = 0;
+    runMisfits = 0;
     runLost = 0;
   }
 

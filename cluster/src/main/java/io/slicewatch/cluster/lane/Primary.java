@@ -13,11 +13,13 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,7 @@ final class Primary implements ClientListener {
   private final SourceGaps gaps;
   private final Majority majority;
   private final Watch watch;
+  private final Bridges bridges;
   private final Registry registry;
   private final RuleFrontiers ruleFrontiers;
   private final Intake intake;
@@ -63,7 +66,9 @@ final class Primary implements ClientListener {
 
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
-  private final PostWatch postWatch;
+  private final PostedTypes postedTypes;
+  private final PostTrouble postTrouble;
+  private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
   private final Posts posts;
@@ -114,22 +119,35 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(draft.state(), gaps, clock, majority, newLane);
-    registry = new Registry(draft, watch, gaps);
+    watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
+    bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
+    registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new Intake(draft, watch, gaps, ruleFrontiers);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
-    postWatch = new PostWatch(context, clock, services.programs(), draft, gaps);
-    if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
-      postWatch.postsMayBeLost();
+    postedTypes = new PostedTypes(clock, draft);
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
+    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
+    if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
+      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
-    postedSources = new PostedSources(draft, watch, registry, gaps);
-    posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
+    postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
+    posts =
+        new Posts(
+            draft,
+            clock,
+            postedSources,
+            watch,
+            intake,
+            postedTypes,
+            postTrouble,
+            postWatermark,
+            refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
 
@@ -186,7 +204,10 @@ final class Primary implements ClientListener {
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
-        postWatch.dismissed(dismiss.gapId());
+        postTrouble.dismissed(dismiss.gapId());
+        if (dismiss.gapId() == Gap.ALL) {
+          postWatermark.forgetOverdueNodes();
+        }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
@@ -200,9 +221,9 @@ final class Primary implements ClientListener {
           context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
-      case Post.Expect expect -> postWatch.expect(expect.types());
+      case Post.Expect expect -> postedTypes.add(expect.types());
       case PostDesk.Report report -> {
-        postWatch.heard(from.node(), report);
+        postWatermark.heard(from.node(), report);
         newcomers.heard(from.node(), report.bootId());
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
@@ -276,6 +297,16 @@ final class Primary implements ClientListener {
     return registry;
   }
 
+  /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
+  Reply.@Nullable Move redirect(Request.Hello hello) {
+    if (hello.kind() == SourceKind.PLAIN
+        || draft.state().find(hello.source(), hello.visit()) != null) {
+      return null;
+    }
+    int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();
+    return home == lane ? null : moveTo(home, hello.handle());
+  }
+
   long periodNs() {
     return watch.periodNs(map.sourceWaitNs());
   }
@@ -295,7 +326,11 @@ final class Primary implements ClientListener {
 
   /** A move to this very lane, which only brings the directory. */
   Reply.Move stay(int handle) {
-    return new Reply.Move(handle, lane, Directory.of(map, context.random(), ClockReading.NONE));
+    return moveTo(lane, handle);
+  }
+
+  private Reply.Move moveTo(int toLane, int handle) {
+    return new Reply.Move(handle, toLane, Directory.of(map, context.random(), ClockReading.NONE));
   }
 
   /**
@@ -320,12 +355,8 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    long misfitsBefore = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs);
+    source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
-    long unfit = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs) - misfitsBefore;
-    if (unfit > 0) {
-      refusals.refused(frame.firstSequence(), (int) unfit, DropReason.MALFORMED);
-    }
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
       heldBackFrames++;
       watch.heldBack(source);
@@ -371,9 +402,9 @@ final class Primary implements ClientListener {
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
     majority.ask(map, lane);
-    postWatch.ask(map);
+    postWatermark.ask(map);
     newcomers.ask(map);
-    boolean asksNodes = majority.isAsking() || postWatch.isWatching();
+    boolean asksNodes = majority.isAsking() || !postedTypes.all().isEmpty();
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
@@ -390,10 +421,12 @@ final class Primary implements ClientListener {
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));
+        bridges.rulesChanged();
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
-      next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, postWatch.tellScouts(next), draft.state().greatestNs()));
+      next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
+      draft.frontier(
+          marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }
@@ -440,7 +473,7 @@ final class Primary implements ClientListener {
         committed.frontier(),
         admission.pressure(),
         watch.waitsForNewcomers() || newcomers.areAwaited(),
-        postWatch.awaited(),
+        postWatermark.overdueNodes(),
         state.openSources(),
         connections,
         committed.accepted(),

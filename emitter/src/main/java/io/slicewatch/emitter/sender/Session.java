@@ -10,6 +10,7 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.WireException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,15 +46,13 @@ public final class Session extends Party {
   private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0);
   private volatile @Nullable Long progressedNs;
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
   private volatile BooleanSupplier givesWay = () -> false;
-  private volatile @Nullable Session companion;
 
   private @Nullable OtherVisit other;
-  private long malformedNotices;
   private long refusedByEarlierLanes;
   private boolean wantsToClose;
   private long pausedUntilNs;
@@ -136,16 +135,11 @@ public final class Session extends Party {
     givesWay = condition;
   }
 
-  /** Has a source that is yet to start try another's lane first. */
-  public void accompany(Session first) {
-    companion = first;
-  }
-
-  /** Returns that other source, only once. */
-  @Nullable Session takeCompanion() {
-    Session first = companion;
-    companion = null;
-    return first;
+  /** Makes the end of a bridge final. Without this it only pauses. */
+  public void expectNoSuccessor() {
+    if (!ended.isDone()) {
+      spool.closeForGood();
+    }
   }
 
   /** Completes when everything emitted before this call is acknowledged. */
@@ -388,7 +382,10 @@ public final class Session extends Party {
   }
 
   private Request.Ending ending() {
-    if (lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump) {
+    boolean isUnknown = lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump;
+    if (spool.endsInPause()) {
+      return isUnknown ? Request.Ending.PAUSED_WITH_UNKNOWN_TAIL : Request.Ending.PAUSED;
+    } else if (isUnknown) {
       return Request.Ending.UNKNOWN_TAIL;
     }
     return ring == null ? Request.Ending.ADOPTED : Request.Ending.CLEAN;
@@ -454,8 +451,9 @@ public final class Session extends Party {
       onBackpressure(backpressure);
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
+    } else if (reply instanceof Reply.Move move && state == State.GREETING) {
+      onRedirect(move.lane());
     } else if (reply instanceof Reply.Refused refused) {
-      malformedNotices += refused.reason() == DropReason.MALFORMED ? 1 : 0;
       warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
     } else if (reply instanceof Reply.Rejected rejected) {
       onRejected(rejected);
@@ -476,6 +474,16 @@ public final class Session extends Party {
     if (other == null && !wantsToClose && lane != spool.lane() && lane <= Visits.MAX_LANE) {
       spool.setVisits(spool.visits().approaching(lane));
       visitOtherLane(true);
+    }
+  }
+
+  /** The lane that it tried has not opened this bridge, and names the one that will. */
+  private void onRedirect(int lane) {
+    if (spool.kind() != SourceKind.PLAIN && lane != spool.lane() && lane <= Visits.MAX_LANE) {
+      disconnect();
+      spool.bind(sender.clusterId(), lane);
+      connect();
+      progressed();
     }
   }
 
@@ -512,7 +520,7 @@ public final class Session extends Party {
     outbox.acknowledge(nextSequence, !flushes.isEmpty());
     long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
-    totals = new Totals(accepted, outbox.drops(), refused, malformedNotices);
+    totals = new Totals(accepted, outbox.drops(), refused);
     flushes.completeAcknowledged(totals);
   }
 
@@ -541,7 +549,7 @@ public final class Session extends Party {
 
   private void end(@Nullable Exception failure) {
     state = State.CLOSED;
-    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused(), malformedNotices);
+    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
     if (ring != null) {
       ring.close();
     }

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.node.Reconnections;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -31,6 +32,7 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,9 +74,21 @@ final class LaneRig implements Log {
           .with(new Change(0, Map.of(), false, 1, Set.of(), true));
   private int committed;
   private @Nullable Loss loss;
-  private Lane lane = newLane();
+  private final Reconnections reconnections;
+  private Lane lane;
 
   LaneRig() {
+    this(new Reconnections());
+  }
+
+  /** A second lane of the same node. The test must run the two in step. */
+  LaneRig(LaneRig neighbour) {
+    this(neighbour.reconnections);
+  }
+
+  private LaneRig(Reconnections reconnections) {
+    this.reconnections = reconnections;
+    lane = newLane();
     world.network().addObserver((_, _, message) -> toAgent.add(message));
     lane.lead(this);
     context.every(2 * MS, this::commit);
@@ -189,8 +203,20 @@ final class LaneRig implements Log {
   }
 
   private Lane newLane() {
-    return new Lane(
-        context, new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs()), map, 0);
+    NodeServices own = new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs());
+    NodeServices services =
+        new NodeServices(
+            own.bootId(),
+            own.clock(),
+            own.cores(),
+            own.memoryBytes(),
+            own.programs(),
+            own.sources(),
+            own.rowBudget(),
+            own.diskBudget(),
+            own.rightOfWay(),
+            reconnections);
+    return new Lane(context, services, map, 0);
   }
 
   private void commit() {
@@ -317,7 +343,9 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, v2).encode());
+      opened.send(
+          new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2)
+              .encode());
       return opened;
     }
 
