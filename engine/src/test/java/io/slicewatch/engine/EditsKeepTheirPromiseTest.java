@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.rules.LostKeys;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,7 +96,7 @@ class EditsKeepTheirPromiseTest {
   /** What the engine said of an edit, and what each text says alone. */
   private record Edit(
       String story,
-      boolean hasParents,
+      boolean needsFresh,
       long timeNs,
       List<Verdict> verdicts,
       List<Finding> ofOld,
@@ -133,12 +134,9 @@ class EditsKeepTheirPromiseTest {
   }
 
   @Test
-  @KnownBug("N171")
-  void soIsAKeyWhoseOldInstanceEndedInAStateThatChildrenShare() {
-    IntStream.range(0, SEEDS)
-        .boxed()
-        .flatMap(EditsKeepTheirPromiseTest::randomEdits)
-        .forEach(EditsKeepTheirPromiseTest::assertEachIsTold);
+  @KnownBug("N640")
+  void soIsEachLaterFailureOfATimerThatStartsItselfAgain() {
+    randomEdits(4261).forEach(EditsKeepTheirPromiseTest::assertEachIsTold);
   }
 
   private static Stream<Edit> randomEdits(int seed) {
@@ -219,7 +217,7 @@ class EditsKeepTheirPromiseTest {
     String story = "%s%nat %d becomes%n%s".formatted(given.text, editNs, edit);
     List<Failure> ofBoth = failuresOfBoth(given, edited.rules().getFirst(), editNs);
     return Optional.of(
-        new Edit(story, old.levels().length > 1, editNs, verdicts, ofOld, ofNew, ofBoth));
+        new Edit(story, LostKeys.arePossible(old, edited.rules().getFirst(), edited), editNs, verdicts, ofOld, ofNew, ofBoth));
   }
 
   private static void check(Edit edit) {
@@ -230,7 +228,7 @@ class EditsKeepTheirPromiseTest {
         .isEmpty();
     assertNoFailureCountsTwice(edit);
     assertFirstIsTold(edit, Instance.LIVE_SINCE_THE_EDIT);
-    if (!edit.hasParents) {
+    if (!edit.needsFresh) {
       assertEachIsTold(edit);
     }
     assertThat(edit.told(v -> v.rule().oldText() && (v.isViolation() || v.suspect())))

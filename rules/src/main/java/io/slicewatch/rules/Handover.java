@@ -37,7 +37,7 @@ public final class Handover {
   private final boolean hasCaughtUp;
 
   /** A child that was forgotten in one of these would be copied from its parent again. */
-  private final BitSet childStates = new BitSet();
+  private final BitSet childStates;
 
   private final Set<Step> lingering = new HashSet<>();
   private @Nullable Lockstep lockstep;
@@ -64,6 +64,15 @@ public final class Handover {
     this.next = next;
     this.hasPast = hasPast;
     this.hasCaughtUp = hasCaughtUp;
+    this.childStates = childStates(old);
+    for (int state = 0; state < old.states().size(); state++) {
+      findLingering(state);
+    }
+  }
+
+  /** The states that an instance can be in if it is not at a text's outermost level. */
+  static BitSet childStates(Rule old) {
+    BitSet childStates = new BitSet();
     List<Integer> deeper = new ArrayList<>();
     for (int level = 1; level < old.levels().length; level++) {
       deeper.add(old.levels()[level]);
@@ -71,13 +80,11 @@ public final class Handover {
     for (int state = 0; state < old.states().size(); state++) {
       for (Transition line : old.states().get(state).on()) {
         if (keepsCopy(line) && line.triggers().stream().map(old::mask).anyMatch(deeper::contains)) {
-          childStates.or(reachable(line.target() == Transition.STAY ? state : line.target()));
+          childStates.or(reachable(old, line.target() == Transition.STAY ? state : line.target()));
         }
-      }
-    }
-    for (int state = 0; state < old.states().size(); state++) {
-      findLingering(state);
-    }
+}
+}
+ return childStates;
   }
 
   /**
@@ -290,7 +297,7 @@ public final class Handover {
   private boolean startsAfresh(int state, Transition line, Trigger trigger) {
     List<Transition> first = firstLines(old, line, trigger);
     return old.outline() == null
-        && reachable(line.target()).get(state)
+        && reachable(old, line.target()).get(state)
         && setsAllAfresh(old, line)
         && !first.isEmpty()
         && first.stream()
@@ -371,7 +378,7 @@ public final class Handover {
   }
 
   /** A state, and all that arrows lead to from it. */
-  private BitSet reachable(int from) {
+  private static BitSet reachable(Rule old, int from) {
     BitSet reached = new BitSet();
     BitSet waiting = new BitSet();
     waiting.set(from);

@@ -49,7 +49,7 @@ final class Lockstep {
     this.next = next;
     Set<String> keys = outermostKeys(old);
     if (!keys.equals(outermostKeys(next))
-        || old.states().size() * next.states().size() > MAX_PAIRS) {
+        || areTooLarge(old, next)) {
       return;
     }
     Set<Trigger> triggers = new LinkedHashSet<>(old.triggers());
@@ -63,6 +63,10 @@ final class Lockstep {
           .filter(pairs::add)
           .forEach(unexplored::add);
     }
+  }
+
+  static boolean areTooLarge(Rule old, Rule next) {
+    return old.states().size() * next.states().size() > MAX_PAIRS;
   }
 
   boolean isComparable() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
   private static final int MOST_QUEUED = 16;
-  private static final int MOST_NAMED_RULES = 5;
+  
   private static final int MOST_RULE_CHARS = 16 << 20;
   private static final long LANE_PATIENCE_NS = Duration.ofSeconds(1).toNanos();
 
@@ -144,42 +145,35 @@ public final class RuleDesk implements Actor {
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
     Request change = changeFor(started);
     job = started;
-    Map<String, List<String>> displaced = merge.displacedRules(before, started.rules);
-    if (displaced.isEmpty() || apply.request.prune() || map.shards().isEmpty()) {
+    List<Hazard> hazards = new ArrayList<>();
+    if (!apply.request.prune()) {
+      hazards.add(Hazard.ofDisplacing(merge.displacedRules(before, started.rules)));
+    }
+    if (!apply.request.fresh()) {
+      hazards.add(Hazard.ofLosingKeys(programs.latest(map), before, started.rules));
+    }
+    hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
+    ruleOut(hazards, started, change);
+  }
+
+  /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */
+  private void ruleOut(List<Hazard> hazards, Job started, Request change) {
+    if (hazards.isEmpty()) {
       proceed(started, change);
       return;
     }
-    Set<String> rules = new HashSet<>();
-    displaced.values().forEach(rules::addAll);
+    Hazard hazard = hazards.removeFirst();
     Consumer<InstanceCheck.Finding> decide =
         finding -> {
           instanceCheck = null;
           if (finding == InstanceCheck.Finding.NONE) {
-            proceed(started, change);
+            ruleOut(hazards, started, change);
           } else {
-            finish(started, refusal(displaced, finding));
+            finish(started, new Reply.Refused(hazard.refusal(finding), false));
             startNext();
           }
         };
-    instanceCheck = new InstanceCheck(context, clock, map, rules, decide);
-  }
-
-  private static Reply refusal(Map<String, List<String>> displaced, InstanceCheck.Finding finding) {
-    List<String> rules = displaced.values().stream().flatMap(List::stream).toList();
-    int named = Math.min(rules.size(), MOST_NAMED_RULES);
-    return new Reply.Refused(
-        ("nothing was changed: the cluster already has %s, with none of the rules that you gave."
-                + " Replacing that would remove %s%s, and %s.\nIf those rules are someone else's,"
-                + " rename your file. To remove them, first run `slicewatch rules remove %s`.")
-            .formatted(
-                String.join(" and ", displaced.keySet()),
-                String.join(", ", rules.subList(0, named)),
-                named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
-                finding == InstanceCheck.Finding.SOME
-                    ? "forget live instances"
-                    : "may forget live instances, since a shard has not judged the latest events",
-                String.join(" ", displaced.keySet())),
-        false);
+    instanceCheck = new InstanceCheck(context, clock, started.base, Set.copyOf(hazard.rules()), decide);
   }
 
   /** Asks the leader for the change, or in a dry run the lanes for their past. */

@@ -33,7 +33,7 @@ class SameFileNameTest {
   void itIsRefusedFromTheFirstEventUntilTheLastInstanceHasEnded() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertRefused(apply(Map.of("team/all", SECOND)), "remove settled, and forget live instances");
+    assertRefused(apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
     assertRefused(
         ask(new Request.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
     rig.run(35);
@@ -46,7 +46,7 @@ class SameFileNameTest {
   void itIsRefusedWhileAShardCannotTell() {
     rig.world.network().setFilter((_, _, message) -> message instanceof ShardStatus);
 
-    assertRefused(apply(Map.of("all", SECOND)), "may forget live instances");
+    assertRefused(apply(Map.of("all", SECOND)), "there may be live instances");
   }
 
   @Test

@@ -1,0 +1,63 @@
+package io.slicewatch.cluster.node;
+
+import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.LostKeys;
+
+/**
+ * A reason to refuse a change of rules for as long as some rules have live instances.
+ *
+ * @param harm what the change would do to those rules, which are named after it
+ */
+record Hazard(List<String> rules, String harm, String remedy) {
+  private static final int MOST_NAMED_RULES = 5;
+
+  /** See {@link RuleFileMerge#displacedRules}. */
+  static Hazard ofDisplacing(Map<String, List<String>> rulesByFile) {
+    return new Hazard(
+        rulesByFile.values().stream().flatMap(List::stream).toList(),
+        "the cluster already has %s, with none of the rules that you gave. Replacing that would remove"
+            .formatted(String.join(" and ", rulesByFile.keySet())),
+        ("If those rules are someone else's, rename your file. To remove them, first run"
+                + " `slicewatch rules remove %s`.")
+            .formatted(String.join(" ", rulesByFile.keySet())));
+  }
+
+  /** See {@link LostKeys}. Every version that still runs hands its keys to the new text. */
+  static Hazard ofLosingKeys(Program present, RuleSet before, RuleSet after) {
+    List<RuleChange> changes = RuleChange.between(before, after);
+    List<String> rules = new ArrayList<>();
+    for (int i = 0; i < after.rules().size(); i++) {
+      Rule next = after.rules().get(i);
+      if (changes.get(i).kind() == RuleChange.Kind.CHANGED
+          && present.rulesNamed(next.name()).stream()
+              .filter(old -> old.untilNs() == Long.MAX_VALUE)
+              .anyMatch(old -> LostKeys.arePossible(old.written(), next, after))) {
+        rules.add(next.name());
+      }
+    }
+    return new Hazard(
+        rules,
+        "a key could break both the old and the new text, and get no verdict, after this edit of",
+        "Pass --fresh if no earlier event matters to the new text. Otherwise apply the file without"
+            + " the rule and then with it: its instances are forgotten, and its past is a gap.");
+  }
+
+  String refusal(InstanceCheck.Finding finding) {
+    int named = Math.min(rules.size(), MOST_NAMED_RULES);
+    return "nothing was changed: %s %s%s, and %s.\n%s"
+        .formatted(
+            harm,
+            String.join(", ", rules.subList(0, named)),
+            named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
+            finding == InstanceCheck.Finding.SOME
+                ? "there are live instances"
+                : "there may be live instances, since a shard has not judged the latest events",
+            remedy);
+  }
+}

@@ -1,0 +1,129 @@
+package io.slicewatch.rules;
+
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.List;
+import java.util.BitSet;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Rule;
+
+/**
+ * Finds the edits after which a key with a live instance could break both texts and get no verdict,
+ * because its instance cannot {@linkplain Lingering linger} past its end.
+ *
+ * <p>That is so in every state that a child can be in. A child that rested would keep its parent
+ * from being copied, and lines cannot tell a parent from a child.
+ */
+public final class LostKeys {
+  private final Rule old;
+  private final Rule next;
+  private final RuleSet declared;
+
+  /** The states that an outermost instance can be in, and the first. */
+  private final BitSet parentStates = new BitSet();
+
+  private LostKeys(Rule old, Rule next, RuleSet declared) {
+    this.old = old;
+    this.next = next;
+    this.declared = declared;
+    addParentState(0);
+  }
+
+  /** Whether an edit may lose any, given the declarations that come with the new text. */
+  public static boolean arePossible(Rule old, Rule next, RuleSet declared) {
+    if (!Set.copyOf(old.parameters()).equals(Set.copyOf(next.parameters()))) {
+      return false;
+    } else if (!Lingering.fit(old) || Lockstep.areTooLarge(old, next)) {
+      return true;
+    }
+    BitSet childStates = Handover.childStates(old);
+    if (childStates.isEmpty()) {
+      return false;
+    }
+    LostKeys edit = new LostKeys(old, next, declared);
+    Lockstep lockstep = new Lockstep(old, next);
+    return childStates.stream().anyMatch(state -> edit.losesParent(state, lockstep))
+        || (edit.childrenCanReturn() && childStates.stream().anyMatch(edit::losesChild));
+  }
+
+  private void addParentState(int state) {
+    parentStates.set(state);
+    for (Transition line : old.states().get(state).transitions()) {
+      if (line.target() >= 0 && !parentStates.get(line.target()) && old.canTake(outermost(), line)) {
+        addParentState(line.target());
+      }
+    }
+  }
+
+  private int outermost() {
+    return old.levels()[0];
+  }
+
+  private boolean isOfParent(Trigger trigger) {
+    return (old.mask(trigger) & ~outermost()) == 0;
+  }
+
+  private List<Transition> endings(int state) {
+    return old.states().get(state).transitions().stream()
+        .filter(line -> line.target() == Transition.DONE)
+        .toList();
+  }
+
+  private boolean losesParent(int state, Lockstep lockstep) {
+    return parentStates.get(state)
+        && endings(state).stream()
+            .anyMatch(line ->
+                line.triggers().isEmpty()
+                    ? !lockstep.endsAlike(state, line, null)
+                    : line.triggers().stream()
+                        .anyMatch(each -> isOfParent(each) && !lockstep.endsAlike(state, line, each)));
+  }
+
+  private boolean losesChild(int state) {
+    return endings(state).stream()
+        .anyMatch(line -> line.triggers().isEmpty() || !line.triggers().stream().allMatch(this::endsEveryNewChild));
+  }
+
+  private boolean endsEveryNewChild(Trigger trigger) {
+    return old.parameters().equals(next.parameters())
+        && Arrays.equals(old.levels(), next.levels())
+        && Handover.childStates(next).stream()
+            .mapToObj(next.states()::get)
+            .allMatch(state -> alwaysEnds(state, trigger));
+  }
+
+  private static boolean alwaysEnds(State state, Trigger trigger) {
+    return state.on().stream()
+        .filter(line -> line.triggers().contains(trigger))
+        .takeWhile(line -> line.target() == Transition.DONE)
+        .anyMatch(line -> line.guard() == null);
+  }
+
+  /** Whether a child that has ended can start again, or fail with no instance to copy. */
+  private boolean childrenCanReturn() {
+    for (int state : parentStates.stream().toArray()) {
+      for (Transition line : old.states().get(state).on()) {
+        if ((Handover.keepsCopy(line) || (state == 0 && line.failure() != null))
+            && line.triggers().stream().anyMatch(each -> isOfChild(each) && !mintsChild(each))) {
+          return true;
+        }
+      }
+    }
+    return old.levels().length > 2;
+  }
+
+  private boolean isOfChild(Trigger trigger) {
+    return old.mask(trigger) == old.fullMask();
+  }
+
+  private boolean mintsChild(Trigger trigger) {
+    EventDeclaration event = declared.declarations().get(trigger.event());
+    return event != null
+        && old.parameters(old.fullMask() & ~outermost()).stream()
+            .mapToInt(name -> event.schema().indexOf(trigger.fieldByParameter().getOrDefault(name, name)))
+            .anyMatch(field -> field >= 0 && event.isNewKey(field));
+  }
+}
