@@ -38,7 +38,8 @@ record LaneHead(
     @Nullable List<Integer> returnedRefs,
     @Nullable Map<Integer, Long> leases,
     Note.@Nullable Trouble trouble,
-    Note.@Nullable PostGap postGap) {
+    Note.@Nullable PostGap postGap,
+    @Nullable List<Note.SenderDelay> senderDelays) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

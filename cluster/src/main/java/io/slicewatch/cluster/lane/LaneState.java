@@ -51,6 +51,7 @@ final class LaneState implements RecordSink {
 
   private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
   private final Map<Integer, Long> leases = new TreeMap<>();
+  private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final LastTimes lastTimes = new LastTimes();
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
@@ -244,6 +245,10 @@ final class LaneState implements RecordSink {
     return leases;
   }
 
+  Map<String, Note.SenderDelay> senderDelays() {
+    return senderDelays;
+  }
+
   Note.Trouble trouble() {
     return trouble;
   }
@@ -402,6 +407,8 @@ final class LaneState implements RecordSink {
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Lease over when over.bootId() == Member.NO_BOOT -> leases.remove(over.node());
       case Note.Lease lease -> leases.put(lease.node(), lease.bootId());
+      case Note.SenderDelay none when none.delayNs() == 0 -> senderDelays.remove(none.type());
+      case Note.SenderDelay delay -> senderDelays.put(delay.type(), delay);
       case Note.Trouble newer -> trouble = newer;
       case Note.PostGap newer -> postGap = newer;
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
@@ -516,7 +523,8 @@ final class LaneState implements RecordSink {
         sources().stream().filter(source -> source.isBack).map(Source::ref).toList(),
         leases,
         trouble,
-        postGap);
+        postGap,
+        List.copyOf(senderDelays.values()));
   }
 
   private static LaneState of(LaneHead head) {
@@ -530,6 +538,9 @@ final class LaneState implements RecordSink {
     state.leases.putAll(Objects.requireNonNullElse(head.leases(), Map.of()));
     state.trouble = Objects.requireNonNullElse(head.trouble(), state.trouble);
     state.postGap = Objects.requireNonNullElse(head.postGap(), state.postGap);
+    if (head.senderDelays() != null) {
+      head.senderDelays().forEach(state::note);
+    }
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
     Set<Integer> returned =

@@ -40,7 +40,8 @@ sealed interface Note {
           Trouble.class,
           PostGap.class,
           Paused.class,
-          AwaitedOnAll.class);
+          AwaitedOnAll.class,
+          SenderDelay.class);
 
   /**
    * A source's first contact.
@@ -176,6 +177,9 @@ sealed interface Note {
 
   /** An emitter is awaited on every event type, and these are all so far. */
   record AwaitedOnAll(int ref, List<String> types) implements Note {}
+
+  /** The delay that a post of this type stated at about this time. See {@link SenderDelays}. */
+  record SenderDelay(String type, long delayNs, long atNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import static java.util.stream.Collectors.toMap;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -19,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemas the types that records refer to by index
  * @param values the records' trace IDs and field values
- * @param arrival when the post reached its node. It is null if the events have their own times, or
+ * @param arrival when the post reached its node. It is null if the events come with a promise, or
  *     count as happening when the lane takes them
  * @param relay null unless the post relays a log
  * @param loan null if the client numbers the events
+ * @param batching null unless events may have their own times without a promise
  */
 public record Post(
     List<EventSchema> schemas,
@@ -30,7 +33,8 @@ public record Post(
     byte[] values,
     @Nullable Arrival arrival,
     @Nullable Relay relay,
-    @Nullable Loan loan) {
+    @Nullable Loan loan,
+    @Nullable Batching batching) {
   /** Makes a post as it reaches its node's desk. */
   public Post(
       List<EventSchema> schemas,
@@ -38,7 +42,7 @@ public record Post(
       byte[] values,
       @Nullable Arrival arrival,
       @Nullable Relay relay) {
-    this(schemas, parts, values, arrival, relay, null);
+    this(schemas, parts, values, arrival, relay, null, null);
   }
 
   /** Makes a post that relays no log. */
@@ -99,6 +103,19 @@ public record Post(
       Gap.Reason reason, List<String> types, long fromNs, long untilNs, boolean isGuess) {
     public Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {
       this(reason, types, fromNs, untilNs, false);
+    }
+  }
+
+  /**
+   * What a sender says of the times that it gives without a promise. See {@link SenderDelays}.
+   *
+   * @param maxDelayNs how long after an event its post may reach a node
+   * @param errorNs how wrong the times may be, either way
+   */
+  public record Batching(long maxDelayNs, long errorNs) {
+    /** How far back from its post's arrival an event's bound may reach, if its clock is slow too. */
+    long reachNs() {
+      return maxDelayNs + 2 * errorNs;
     }
   }
 
@@ -194,11 +211,39 @@ public record Post(
       int length) {}
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
-    return new Post(schemas, newParts, values, newArrival, relay, loan);
+    return new Post(schemas, newParts, values, newArrival, relay, loan, batching);
   }
 
   Post with(Loan newLoan) {
-    return new Post(schemas, parts, values, arrival, relay, newLoan);
+    return new Post(schemas, parts, values, arrival, relay, newLoan, batching);
+  }
+
+  public Post with(@Nullable Batching newBatching) {
+    return new Post(schemas, parts, values, arrival, relay, loan, newBatching);
+  }
+
+  /**
+   * By declared type, how long before the post's arrival its sender's events may have happened. It
+   * is empty for a post that nobody waits for, or that has a promise.
+   */
+  Map<String, Long> delayNsByType() {
+    long delayNs = batching == null ? 0 : batching.reachNs();
+    return schemas.stream()
+        .filter(schema -> arrival != null && !schema.fields().isEmpty())
+        .collect(toMap(EventSchema::name, _ -> delayNs, Math::max, TreeMap::new));
+  }
+
+  /** The earliest that a line with a time but no promise may have happened, or the greatest long. */
+  long earliestBatchedNs() {
+    if (batching == null) {
+      return Long.MAX_VALUE;
+    }
+    long errorNs = batching.errorNs;
+    return parts.stream()
+        .flatMap(part -> part.lines.stream())
+        .filter(line -> line.timeNs != ABSENT)
+        .mapToLong(line -> Math.max(line.timeNs, errorNs) - errorNs)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Makes lanes and incarnations of clients' names for things. It must never change. */
@@ -223,6 +268,9 @@ public record Post(
 
   /** Tells a lane that events of these types may be posted without times. There is no answer. */
   public record Expect(Set<String> types) implements LaneMessage {}
+
+  /** Tells a lane of a post's {@link #delayNsByType}. There is no answer. */
+  public record ExpectDelays(Map<String, Long> delayNsByType) implements LaneMessage {}
 
   /**
    * The post is committed.

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.TreeMap;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
@@ -29,13 +32,15 @@ final class PostTrouble {
   private final Draft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
+  private final SenderDelays delays;
   private long lastPostNs;
 
-  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
+  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types, SenderDelays delays) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;
     this.types = types;
+    this.delays = delays;
   }
 
   /** Posts were kept out, perhaps long ago. */
@@ -157,7 +162,11 @@ final class PostTrouble {
     boolean continues = logged.covers(all, fromNs, fromNs);
     long startNs = continues ? logged.untilNs() + 1 : fromNs;
     // A causal tag can place an event this far after its arrival.
-    gaps.stretch(Posts.HOST, all, startNs, untilNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+    long endNs = untilNs + Protocol.MAX_AHEAD_NS;
+    all.stream()
+        .collect(groupingBy(type -> continues ? 0 : delays.delayNs(type), TreeMap::new, toList()))
+        .forEach((delayNs, alike) ->
+            gaps.stretch(Posts.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
     if (untilNs >= logged.untilNs()) {
       draft.note(new Note.PostGap(all, continues ? logged.fromNs() : fromNs, untilNs));
     }

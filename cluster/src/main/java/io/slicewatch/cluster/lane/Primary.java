@@ -67,6 +67,7 @@ final class Primary implements ClientListener {
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
   private final PostedTypes postedTypes;
+  private final SenderDelays senderDelays;
   private final PostTrouble postTrouble;
   private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
@@ -129,7 +130,8 @@ final class Primary implements ClientListener {
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
     postedTypes = new PostedTypes(clock, draft);
-    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
+    senderDelays = new SenderDelays(clock, draft, postedTypes);
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes, senderDelays);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
       postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
@@ -222,6 +224,7 @@ final class Primary implements ClientListener {
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> postedTypes.add(expect.types());
+      case Post.ExpectDelays expect -> senderDelays.stated(expect.delayNsByType());
       case PostDesk.Report report -> {
         postWatermark.heard(from.node(), report);
         newcomers.heard(from.node(), report.bootId());
@@ -249,6 +252,7 @@ final class Primary implements ClientListener {
   }
 
   private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
+    senderDelays.stated(forward.post().delayNsByType());
     int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
     LaneMessage answer =
         forward.change() < change
@@ -424,7 +428,8 @@ final class Primary implements ClientListener {
         bridges.rulesChanged();
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
-      next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
+      next = senderDelays.hold(postWatermark.hold(newcomers.hold(map, next)));
+      next = refusedPosts.settle(next, clock.nowNs());
       draft.frontier(
           marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();

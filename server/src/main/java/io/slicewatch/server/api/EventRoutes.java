@@ -116,7 +116,7 @@ final class EventRoutes {
       }
       throw refusal;
     }
-    if (events.size() == 0 && options.ownTimes() == null) {
+    if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
       return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
     }
     Message reply =
@@ -136,8 +136,8 @@ final class EventRoutes {
 
   private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
     PostedEvents events =
-        new PostedEvents(body, rules.posted, options.source(), options.ownTimes() != null);
-    if (options.ownTimes() != null) {
+        new PostedEvents(body, rules.posted, options);
+    if (options.ownTimes() != null || options.types() != null) {
       declareTypes(events, options.types(), rules);
     }
     return events;

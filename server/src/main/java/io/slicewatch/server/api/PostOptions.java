@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation given exactly when the client numbers its events
  * @param key the {@code Idempotency-Key} of a post that is not numbered
- * @param ownTimes null if the cluster stamps the events
+ * @param ownTimes null unless the source gives promises
+ * @param batching null unless events may have times without a promise
  * @param onArrival whether the events count as happening when they arrive, however late that is
  * @param types the types that a source with its own times emits, or null for all
  */
@@ -29,6 +31,7 @@ record PostOptions(
     long sequence,
     @Nullable String key,
     Post.@Nullable OwnTimes ownTimes,
+    Post.@Nullable Batching batching,
     boolean onArrival,
     @Nullable List<String> types) {
   private static final List<String> NAMES =
@@ -38,11 +41,15 @@ record PostOptions(
           "sequence",
           "promise",
           "close",
+          "max_delay_ms",
           "error_ms",
           "on_arrival",
           "types");
   private static final long DEFAULT_ERROR_MS = Protocol.DEFAULT_OWN_ERROR_NS / 1_000_000;
   private static final long MAX_ERROR_MS = 86_400_000;
+
+  /** Rules wait for as long, and shards keep all their events meanwhile. */
+  private static final long MAX_DELAY_MS = 900_000;
 
   /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
   private static final int BODY_HASH_SHIFT = 24;
@@ -79,9 +86,16 @@ record PostOptions(
     // journal/http-events.md.
     String key = call.headers().get("Idempotency-Key");
     require(numbered || !ownTimes, "promise and close go with source, incarnation and sequence");
-    require(types == null || ownTimes, "types goes with promise or close");
-    require(call.parameter("error_ms") == null || ownTimes, "error_ms goes with promise or close");
-    require(!onArrival || !ownTimes, "on_arrival is for events without times");
+    boolean isBatched = call.parameter("max_delay_ms") != null;
+    boolean isTimed = ownTimes || isBatched;
+    require(!isBatched || !ownTimes, "max_delay_ms is for a post without promise or close");
+    require(
+        !isBatched || errorNs <= Protocol.MAX_ERROR_NS, "with max_delay_ms, error_ms is at most 1000");
+    require(types == null || isTimed, "types goes with max_delay_ms, promise or close");
+    require(
+        call.parameter("error_ms") == null || isTimed,
+        "error_ms goes with max_delay_ms, promise or close");
+    require(!onArrival || !isTimed, "on_arrival is for events without times");
     require(key == null || !key.isBlank(), "Idempotency-Key is empty");
     List<String> listed = types == null ? null : List.of(types.split(",", -1));
     return new PostOptions(
@@ -90,6 +104,7 @@ record PostOptions(
         call.number("sequence", 0, Long.MAX_VALUE / 2),
         numbered ? null : key,
         ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed, pauses) : null,
+        isBatched ? batching(call, errorNs) : null,
         onArrival,
         listed);
   }
@@ -98,7 +113,20 @@ record PostOptions(
   static PostOptions ofRefused(Call call) {
     String source = call.parameter("source");
     boolean fits = source != null && source.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES;
-    return new PostOptions(fits ? source : null, null, 0, null, null, false, null);
+    Post.Batching batching;
+    try {
+      boolean isBatched = call.parameter("max_delay_ms") != null;
+      batching = isBatched ? batching(call, Protocol.DEFAULT_OWN_ERROR_NS) : null;
+    } catch (HttpFailure wrongToo) {
+      batching = null;
+    }
+    return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null);
+  }
+
+  /** Nothing orders two posts' events that have one time, so even exact times must race then. */
+  private static Post.Batching batching(Call call, long errorNs) {
+    long maxDelayNs = MILLISECONDS.toNanos(call.number("max_delay_ms", 0, MAX_DELAY_MS));
+    return new Post.Batching(maxDelayNs, Math.max(1, errorNs));
   }
 
   /** Numbers a body's events as these options say. */
@@ -110,17 +138,18 @@ record PostOptions(
       long hash = Post.hash(incarnation + "/" + (ownTimes != null));
       parts.add(new Post.Part(name, Post.Numbering.CLIENT, hash, sequence, ownTimes, lines));
     } else {
-      String firstSource = events.linesBySource().keySet().iterator().next();
+      Map<String, List<Post.Line>> linesBySource =
+          events.linesBySource().isEmpty() ? Map.of("", List.of()) : events.linesBySource();
+      String firstSource = linesBySource.keySet().iterator().next();
       Post.Numbering numbering = key == null ? Post.Numbering.NODE : Post.Numbering.KEY;
       long hash = key == null ? 0 : Post.hash(key + "\n" + firstSource);
       long first =
           key == null ? 0 : Hashing.komihash5_0().hashBytesToLong(body) >>> BODY_HASH_SHIFT;
-      events
-          .linesBySource()
+      linesBySource
           .forEach(
               (name, lines) -> parts.add(new Post.Part(name, numbering, hash, first, null, lines)));
     }
-    return new Post(events.schemas(), parts, events.values(), null);
+    return new Post(events.schemas(), parts, events.values(), null).with(batching);
   }
 
   private static boolean flag(Call call, String name) {

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -34,8 +33,9 @@ final class PostedEvents implements PostLines {
   private int ignored;
   private int lost;
 
-  /** Decodes a body, or refuses it. {@code source} is every event's, if it is given. */
-  PostedEvents(byte[] body, Declarations declared, @Nullable String source, boolean ownTimes) {
+  /** Decodes a body, or refuses it. */
+  PostedEvents(byte[] body, Declarations declared, PostOptions options) {
+    String source = options.source();
     Sources names = new Sources();
     try {
       events = TraceReader.decodeJson(body, declared, names);
@@ -45,7 +45,7 @@ final class PostedEvents implements PostLines {
     List<String> eventNames = List.of();
     for (int i = 0; i < events.size(); i++) {
       String own = names.name(events.source(i));
-      check(i, own, source, ownTimes);
+      check(i, own, options);
       EventSchema schema;
       if (events.type(i) == Events.UNDECLARED) {
         eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
@@ -109,14 +109,16 @@ final class PostedEvents implements PostLines {
     return events.line(number);
   }
 
-  private void check(int event, String own, @Nullable String source, boolean ownTimes) {
+  private void check(int event, String own, PostOptions options) {
+    String source = options.source();
+    boolean promises = options.ownTimes() != null;
     boolean timed = events.timeNs(event) != Events.ABSENT;
-    if (timed && !ownTimes) {
+    if (timed && !promises && options.batching() == null) {
       throw refusal(
           event,
           "time",
-          "needs the parameters source, incarnation, sequence and promise. Or leave it out, and the event is stamped on arrival");
-    } else if (!timed && ownTimes) {
+          "needs the parameter max_delay_ms, which is how long the sender may hold an event. Or give source, incarnation, sequence and promise");
+    } else if (!timed && promises) {
       throw refusal(
           event, "time", "is missing, and a source that gives promises gives every event a time");
     } else if (source != null && !own.isEmpty() && !own.equals(source)) {

@@ -1,0 +1,62 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps the frontier behind the events that senders may still be holding.
+ *
+ * <p>A post with {@link Post.Batching} makes no promise, and its sender cannot be told from any
+ * other. So the lane waits by event type, for the longest delay that has lately been stated.
+ */
+final class SenderDelays {
+  /** A shorter delay replaces one that no post has stated for this long. */
+  private static final long OUTLASTS_SHORTER_NS = Duration.ofHours(1).toNanos();
+
+  private static final long NOTED_EVERY_NS = Duration.ofMinutes(5).toNanos();
+
+  private final ClusterClock clock;
+  private final Draft draft;
+  private final PostedTypes types;
+
+  SenderDelays(ClusterClock clock, Draft draft, PostedTypes types) {
+    this.clock = clock;
+    this.draft = draft;
+    this.types = types;
+  }
+
+  /** Takes a post's {@link Post#delayNsByType}. */
+  void stated(Map<String, Long> delayNsByType) {
+    delayNsByType.forEach((type, delayNs) -> {
+      Note.SenderDelay last = draft.state().senderDelays().get(type);
+      if (last == null ? delayNs > 0 : replaces(delayNs, last)) {
+        draft.note(new Note.SenderDelay(type, delayNs, clock.nowNs()));
+        types.add(List.of(type));
+      }
+    });
+  }
+
+  private boolean replaces(long delayNs, Note.SenderDelay last) {
+    long lastsNs = NOTED_EVERY_NS + (delayNs < last.delayNs() ? OUTLASTS_SHORTER_NS : 0);
+    return delayNs > last.delayNs() || clock.nowNs() - last.atNs() > lastsNs;
+  }
+
+  /** How long before its post's arrival an event of this type may have happened. */
+  long delayNs(String type) {
+    Note.SenderDelay last = draft.state().senderDelays().get(type);
+    return last == null ? 0 : last.delayNs();
+  }
+
+  /** Takes a frontier up to which all posts have arrived, and holds each type its delay behind. */
+  LaneFrontier hold(LaneFrontier next) {
+    if (draft.state().senderDelays().isEmpty()) {
+      return next;
+    }
+    Map<String, Long> limits = new HashMap<>();
+    types.all().forEach(type -> limits.put(type, next.ofType(type) - delayNs(type)));
+    return next.holding(limits, draft.state().frontier());
+  }
+}
