@@ -9,9 +9,6 @@ const NAME = /^[A-Za-z]\w{0,511}$/;
 const MAX_EVENT_CHARS = 256 << 10;
 const MAX_KEY_CHARS = 512;
 const MAX_AHEAD_NS = 1000000000n;
-const LIFT_SPREAD_NS = 65536n;
-// Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
-const MAX_SIGNING_LIFT_NS = 2000000n;
 // Events this long before a received tag are ordered before it by their times alone.
 const QUIET_NS = 20000000n;
 const UNWATCHED_WARNING_MS = 5000;
@@ -99,27 +96,25 @@ class Emitter {
   }
 
   /** Returns what went wrong, if anything did. */
-  _write(event, { body, isWhole }, causeNs) {
+  _write(event, { body, isWhole }, cause) {
     if (this._spool && !this._spool.isIntact()) {
       this.close();
     }
     this._spool = this._spool || this._folder.open();
     const momentNs = process.hrtime.bigint();
     const nowNs = this._nowNs(momentNs);
-    const isFuture = causeNs > nowNs + MAX_AHEAD_NS;
+    const isFuture = cause.timeNs > nowNs + MAX_AHEAD_NS;
     let problem = isWhole ? null : 'dropped an event that is too large, or has no fields';
     let json = body;
     if (isFuture) {
       problem = 'dropped an event whose tag is over 1 s ahead of the cluster';
-    } else if (causeNs !== tags.NONE) {
-      json = `${json.slice(0, -1)},"@after":"${tags.toText(causeNs)}"}`;
+    } else if (cause.timeNs) {
+      json = `${json.slice(0, -1)},"@after":"${tags.toText(cause)}"}`;
     }
     if (problem) {
       json = `${json.slice(0, -1)},"@lost":true}`;
     }
-    // One tag must not lift two sources to one time, which an unsigned tag would then name.
-    const liftedNs = causeNs + 2n + (this._spool.incarnation % LIFT_SPREAD_NS);
-    this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture || causeNs < nowNs ? 0n : liftedNs);
+    this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture ? 0n : cause.timeNs + 1n);
     this._lastEventNs = this._lastNs;
     if (!this._spool.append(momentNs, this._lastNs, json)) {
       this._spool.drop(momentNs, event);
@@ -139,17 +134,16 @@ class Emitter {
   }
 
   tag(after) {
-    const receivedNs = tags.parse(after);
-    if (receivedNs > this._lastEventNs + QUIET_NS) {
-      return tags.toText(receivedNs);
+    const received = tags.parse(after);
+    if (received.timeNs > this._lastEventNs + QUIET_NS) {
+      return tags.toText(received);
     }
     if (this._spool) {
       const nowNs = this._nowNs(process.hrtime.bigint());
-      if (this._lastNs - nowNs <= MAX_SIGNING_LIFT_NS) {
-        this._lastNs = tags.sign(latest(nowNs, this._lastNs), this._spool.incarnation);
-      }
+      this._lastNs = latest(nowNs, this._lastNs);
     }
-    return tags.toText(latest(this._lastNs, receivedNs));
+    const own = { timeNs: this._lastNs, giver: this._spool ? this._spool.incarnation : 0n };
+    return tags.toText(received.timeNs > own.timeNs ? received : own);
   }
 
   isWatched() {

@@ -1,43 +1,47 @@
-// Causal tags: times, as BigInts of nanoseconds since 1970, that their bearers come after.
+// Causal tags, and their text forms. A tag has two BigInts: a time in nanoseconds since 1970 that its
+// bearer comes after, and a giver, which says whose events it follows, or is 0.
 'use strict';
 
-const NONE = 0n;
-const STEP = 1n << 16n;
+const NONE = Object.freeze({ timeNs: 0n, giver: 0n });
 const RFC_3339 = /^([\d-]{10})[T ]([\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)$/i;
 
-/** Rounds a time up until its low 16 bits are a hash of the rest and of its source. */
-function sign(timeNs, incarnation) {
-  const signed = withSignature(timeNs, incarnation);
-  return signed >= timeNs ? signed : withSignature(timeNs + STEP, incarnation);
+const hex = (value, digits) => value.toString(16).padStart(digits, '0');
+
+/** Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage. */
+function toText({ timeNs, giver }) {
+  const check = ((timeNs + giver) % 65521n) + 1n;
+  return hex(timeNs, 16) + (giver ? hex(giver, 16) : '') + hex(check, 4);
 }
 
-function withSignature(timeNs, incarnation) {
-  const high = timeNs >> 16n;
-  let mixed = BigInt.asUintN(64, incarnation + high * 0x9e3779b97f4a7c15n);
-  mixed = BigInt.asUintN(64, (mixed ^ (mixed >> 30n)) * 0xbf58476d1ce4e5b9n);
-  mixed = BigInt.asUintN(64, (mixed ^ (mixed >> 27n)) * 0x94d049bb133111ebn);
-  return (high << 16n) | (mixed >> 48n);
-}
-
-/** Gives 20 hex digits, of which the last four detect damage. */
-function toText(tag) {
-  return ((tag << 16n) | ((tag % 65521n) + 1n)).toString(16).padStart(20, '0');
-}
-
-/** Reads hex digits, RFC 3339 or nanoseconds. Anything else orders nothing. */
+/** Reads hex digits, a time, or TIME@SOURCE. Anything else orders nothing. */
 function parse(given) {
   const text = Buffer.isBuffer(given) ? given.toString() : given;
   if (typeof text !== 'string') {
     return NONE;
-  } else if (/^[0-9a-f]{20}$/i.test(text)) {
-    const tag = BigInt(`0x${text.slice(0, 16)}`);
-    return toText(tag) === text.toLowerCase() ? tag : NONE;
-  } else if (/^[0-9]{1,19}$/.test(text)) {
+  } else if (/^([0-9a-f]{20}|[0-9a-f]{36})$/i.test(text)) {
+    const timeNs = BigInt(`0x${text.slice(0, 16)}`);
+    const tag = { timeNs, giver: BigInt(`0x0${text.slice(16, -4)}`) };
+    return toText(tag).endsWith(text.slice(-4).toLowerCase()) ? tag : NONE;
+  }
+  const [, time = text, name] = /^([^@]*)@(.+)$/s.exec(text) || [];
+  const timeNs = parseTime(time);
+  return timeNs ? { timeNs, giver: name ? named(name) : 0n } : NONE;
+}
+
+/** Gives the FNV-1a hash of a source's name. */
+function named(name) {
+  const add = (hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
+  return Buffer.from(name).reduce(add, 0xcbf29ce484222325n);
+}
+
+/** Reads RFC 3339 or nanoseconds, and gives 0 for anything else. */
+function parseTime(text) {
+  if (/^[0-9]{1,19}$/.test(text)) {
     return BigInt(text);
   }
   const [, date, time, fraction = '', zone] = RFC_3339.exec(text) || [];
   const ms = Date.parse(`${date}T${time}${zone}`);
-  return ms > 0 ? BigInt(ms) * 1000000n + BigInt(fraction.padEnd(9, '0')) : NONE;
+  return ms > 0 ? BigInt(ms) * 1000000n + BigInt(fraction.padEnd(9, '0')) : 0n;
 }
 
-module.exports = { NONE, sign, toText, parse };
+module.exports = { NONE, toText, parse };

@@ -20,9 +20,6 @@ from .spool import Spool, SpoolFolder
 _MAX_EVENT_BYTES = 256 << 10
 _MAX_KEY_CHARS = 512
 _MAX_AHEAD_NS = 1_000_000_000
-_LIFT_SPREAD_NS = 1 << 16
-# Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
-_MAX_SIGNING_LIFT_NS = 2_000_000
 # Events this long before a received tag are ordered before it by their times alone.
 _QUIET_NS = 20_000_000
 _UNWATCHED_WARNING_NS = 5_000_000_000
@@ -122,14 +119,14 @@ class Emitter:
         `after` is a causal tag, and `trace` a W3C trace ID or traceparent for the evidence.
         It returns false if the event was dropped, which is a gap.
         """
-        cause_ns = tags.parse(after)
+        cause = tags.parse(after)
         body, is_whole = _describe(event, fields, trace)
         self._notice_fork()
         with self._lock:
             depth = self._depth
             try:
                 self._depth = depth + 1
-                problem = self._write(self._spool_at(depth), event, body, is_whole, cause_ns)
+                problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
             except OSError as error:
                 self._folder.drop_without_spool(event)
                 problem = f"is dropping events, because it cannot make a spool: {error}"
@@ -150,22 +147,21 @@ class Emitter:
         return spool
 
     def _write(
-        self, spool: Spool, event: str, body: bytes, is_whole: bool, cause_ns: int
+        self, spool: Spool, event: str, body: bytes, is_whole: bool, cause: tags.Tag
     ) -> str | None:
         """Returns what went wrong, if anything did."""
         moment_ns = time.monotonic_ns()
         now_ns = self._now_ns(spool, moment_ns)
         problem = None if is_whole else "dropped an event that is too large, or has no fields"
-        if cause_ns > now_ns + _MAX_AHEAD_NS:
-            cause_ns = tags.NONE
+        if cause.time_ns > now_ns + _MAX_AHEAD_NS:
+            cause = tags.NONE
             problem = "dropped an event whose tag is over 1 s ahead of the cluster"
-        elif cause_ns:
-            body = body[:-1] + b',"@after":"%b"}' % tags.to_text(cause_ns).encode()
+        elif cause.time_ns:
+            body = body[:-1] + b',"@after":"%b"}' % tags.to_text(cause).encode()
         if problem:
             body = body[:-1] + b',"@lost":true}'
-        # One tag must not lift two sources to one time, which an unsigned tag would then name.
-        lifted_ns = cause_ns + 2 + spool.incarnation % _LIFT_SPREAD_NS if cause_ns >= now_ns else 0
-        time_ns = self._last_ns = self._last_event_ns = max(now_ns, self._last_ns + 1, lifted_ns)
+        lifted_ns = max(self._last_ns, cause.time_ns) + 1
+        time_ns = self._last_ns = self._last_event_ns = max(now_ns, lifted_ns)
         if not spool.append(moment_ns, time_ns, body):
             spool.drop(moment_ns, event)
             return "is dropping events, because its buffer is full"
@@ -180,17 +176,17 @@ class Emitter:
 
     def tag(self, after: str | bytes | None = None) -> str:
         """Gives a causal tag that follows every event so far, and a received tag if given one."""
-        received_ns = tags.parse(after)
+        received = tags.parse(after)
         self._notice_fork()
         with self._lock:
-            if received_ns > self._last_event_ns + _QUIET_NS:
-                return tags.to_text(received_ns)
+            if received.time_ns > self._last_event_ns + _QUIET_NS:
+                return tags.to_text(received)
             spool = self._spools.get(0)
             if spool:
                 now_ns = self._now_ns(spool, time.monotonic_ns())
-                if self._last_ns - now_ns <= _MAX_SIGNING_LIFT_NS:
-                    self._last_ns = tags.sign(max(now_ns, self._last_ns), spool.incarnation)
-            return tags.to_text(max(self._last_ns, received_ns))
+                self._last_ns = max(now_ns, self._last_ns)
+            own = tags.Tag(self._last_ns, spool.incarnation if spool else 0)
+            return tags.to_text(received if received.time_ns > own.time_ns else own)
 
     def is_watched(self) -> bool:
         """Tells whether the cluster has heard of this source, and so waits for its events."""

@@ -1,51 +1,64 @@
-"""Causal tags: times, in nanoseconds since 1970, that their bearers come after."""
+"""Causal tags, and their text forms."""
 
 from __future__ import annotations
 
 import re
 from datetime import datetime
+from typing import NamedTuple
 
-NONE = 0
-_STEP = 1 << 16
 _MASK = (1 << 64) - 1
 _RFC_3339 = re.compile(r"([\d-]{10}[T ][\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)", re.ASCII)
 
 
-def sign(time_ns: int, incarnation: int) -> int:
-    """Rounds a time up until its low 16 bits are a hash of the rest and of its source."""
-    signed = _with_signature(time_ns, incarnation)
-    return signed if signed >= time_ns else _with_signature(time_ns + _STEP, incarnation)
+class Tag(NamedTuple):
+    """A time in ns since 1970 that its bearer comes after, and whose events it follows, or 0."""
+
+    time_ns: int
+    giver: int = 0
 
 
-def _with_signature(time_ns: int, incarnation: int) -> int:
-    high = time_ns >> 16
-    mixed = (incarnation + high * 0x9E3779B97F4A7C15) & _MASK
-    mixed = ((mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9) & _MASK
-    mixed = ((mixed ^ mixed >> 27) * 0x94D049BB133111EB) & _MASK
-    return high << 16 | mixed >> 48
+NONE = Tag(0)
 
 
-def to_text(tag: int) -> str:
-    """Gives 20 hex digits, of which the last four detect damage."""
-    return f"{tag:016x}{tag % 65521 + 1:04x}"
+def to_text(tag: Tag) -> str:
+    """Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage."""
+    giver = f"{tag.giver:016x}" if tag.giver else ""
+    return f"{tag.time_ns:016x}{giver}{(tag.time_ns + tag.giver) % 65521 + 1:04x}"
 
 
-def parse(text: object) -> int:
-    """Reads hex digits, RFC 3339 or nanoseconds. Anything else orders nothing."""
+def parse(text: object) -> Tag:
+    """Reads hex digits, a time, or TIME@SOURCE. Anything else orders nothing."""
     if isinstance(text, bytes):
-        text = text.decode("ascii", "replace")
+        text = text.decode("utf-8", "replace")
     if not isinstance(text, str):
         return NONE
-    if re.fullmatch("[0-9a-fA-F]{20}", text):
-        tag = int(text[:16], 16)
-        return tag if to_text(tag) == text.lower() else NONE
+    if re.fullmatch("[0-9a-fA-F]{20}|[0-9a-fA-F]{36}", text):
+        tag = Tag(int(text[:16], 16), int(text[16:-4] or "0", 16))
+        return tag if to_text(tag)[-4:] == text[-4:].lower() else NONE
+    time, mark, name = text.partition("@")
+    time_ns = _parse_time(time)
+    if not time_ns or (mark and not name):
+        return NONE
+    return Tag(time_ns, _named(name) if name else 0)
+
+
+def _named(name: str) -> int:
+    """Gives the FNV-1a hash of a source's name."""
+    hashed = 0xCBF29CE484222325
+    for byte in name.encode("utf-8", "replace"):
+        hashed = ((hashed ^ byte) * 0x100000001B3) & _MASK
+    return hashed
+
+
+def _parse_time(text: str) -> int:
+    """Reads RFC 3339 or nanoseconds, and gives 0 for anything else."""
     if re.fullmatch("[0-9]{1,19}", text):
         return int(text)
     parts = _RFC_3339.fullmatch(text.upper())
     if not parts:
-        return NONE
+        return 0
     try:
         second = datetime.fromisoformat(parts[1] + parts[3].replace("Z", "+00:00"))
     except ValueError:
-        return NONE
-    return max(NONE, int(second.timestamp()) * 10**9 + int((parts[2] or "").ljust(9, "0")))
+        return 0
+    return max(0, int(second.timestamp()) * 10**9 + int((parts[2] or "").ljust(9, "0")))

@@ -13,6 +13,8 @@ process.chdir('s');
 emitter.close();
 
 const tag = '2020-01-01T00:00:00Z';
+const named = '15e59a35b98a000085944171f73967e80566';
+assert.deepStrictEqual([emitter.tag(`${tag}@foobar`), emitter.tag(named)], [named, named]);
 assert(emitter.emit('hold', { hold: 'nested', more: [1n] }));
 assert(!emitter.emit('unlisted', { hold: 'large', note: 'x'.repeat(300000) }, { after: tag }));
 const clients = path.join(folder, 's/clients');

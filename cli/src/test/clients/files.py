@@ -115,8 +115,13 @@ def one_tag_lifts_several_sources():
     ahead = datetime.now(timezone.utc) + timedelta(seconds=0.9)
     others = [Emitter("other", events=["hold"], spool_dir="s") for _ in range(3)]
     assert all(other.emit("hold", {}, after=ahead.isoformat()) for other in others)
-    times = {log.read_text().split()[1] for log in clients.glob("*/0.log") if log.stat().st_size}
-    assert len(times) > 1
+    incarnations = {log.parent.name for log in clients.glob("*/0.log") if log.stat().st_size}
+    assert len(incarnations) == 3 and {other.tag()[16:32] for other in others} == incarnations
+
+
+def passes_on_a_tag_that_names_a_source():
+    hexed = "15e59a35b98a000085944171f73967e80566"
+    assert emitter.tag("2020-01-01T00:00:00Z@foobar") == emitter.tag(hexed) == hexed
 
 
 globals()[case]()

@@ -3,7 +3,10 @@ package io.slicewatch.bench;
 import static io.slicewatch.bench.Workload.MILLISECOND_NS;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
+import io.slicewatch.emitter.CausalTag;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -19,6 +22,9 @@ import java.util.random.RandomGenerator;
 final class Player {
   private static final double CAPTURED_SHARE = 0.85;
 
+  /** An emitter sends a tag's proof only if the tag is younger than this. */
+  private static final long PROOF_NS = 1100 * MILLISECOND_NS;
+
   private final Workload workload;
   private final int index;
   private final Payments payments;
@@ -26,6 +32,10 @@ final class Player {
   private final Accounts accounts;
   private final Script script = new Script();
   private final OpenHolds open = new OpenHolds();
+
+  /** The tags of the open holds that will be settled that soon. Only text keeps a proof so long. */
+  private final Map<Long, String> tagByHold = new HashMap<>();
+
   private final Planter planter;
   private final Crowds crowds;
   private volatile long maxLagNs;
@@ -101,19 +111,25 @@ final class Player {
     }
     boolean ending = slotsLeft < open.size() + script.stepsLeft() + 2;
     if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
+      long tag = open.heldAtNs == CausalTag.NONE ? CausalTag.parse(tagByHold.remove(open.hold)) : open.heldAtNs;
       if (random.nextDouble() < CAPTURED_SHARE) {
         payments.capture(
-            open.team, open.account, open.hold, Payments.amountOf(open.hold), open.heldAtNs);
+            open.team, open.account, open.hold, Payments.amountOf(open.hold), tag);
       } else {
-        payments.release(open.team, open.account, open.hold, open.heldAtNs);
+        payments.release(open.team, open.account, open.hold, tag);
       }
     } else if (!ending) {
       long hold = payments.fresh(1);
       int team = payments.anyTeam();
       int account = accounts.draw(random, slotNs);
       long timeNs = payments.hold(team, account, hold, Payments.amountOf(hold), 0);
+      long openForNs = random.nextLong(50 * MILLISECOND_NS, 20 * SECOND_NS);
+      if (openForNs < PROOF_NS) {
+        tagByHold.put(hold, CausalTag.format(timeNs));
+        timeNs = CausalTag.NONE;
+      }
       open.add(
-          slotNs + random.nextLong(50 * MILLISECOND_NS, 20 * SECOND_NS),
+          slotNs + openForNs,
           hold,
           timeNs,
           account,

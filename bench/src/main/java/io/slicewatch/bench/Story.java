@@ -1,5 +1,6 @@
 package io.slicewatch.bench;
 
+import io.slicewatch.emitter.CausalTag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -19,7 +20,10 @@ final class Story {
   private final long account;
   private final long fromNs;
   private final List<Expectations.Expected> expected = new ArrayList<>();
-  private long lastStepTag;
+
+  /** As text, which keeps its proof however many other tags the process takes meanwhile. */
+  private String lastStepTag = "";
+
   private boolean damaged;
 
   /** A story whose first event is planned for {@code fromNs} in the run. */
@@ -36,29 +40,29 @@ final class Story {
   }
 
   Moment hold(long hold, long amount) {
-    return played(() -> payments.hold(team, account, hold, amount, lastStepTag));
+    return played(() -> payments.hold(team, account, hold, amount, after()));
   }
 
   Moment capture(long hold, long extra) {
     return played(
-        () -> payments.capture(team, account, hold, Payments.amountOf(hold) + extra, lastStepTag));
+        () -> payments.capture(team, account, hold, Payments.amountOf(hold) + extra, after()));
   }
 
   Moment release(long hold) {
-    return played(() -> payments.release(team, account, hold, lastStepTag));
+    return played(() -> payments.release(team, account, hold, after()));
   }
 
   Moment close() {
-    return played(() -> payments.close(team, account, lastStepTag));
+    return played(() -> payments.close(team, account, after()));
   }
 
   Moment reopen() {
-    return played(() -> payments.reopen(team, account, lastStepTag));
+    return played(() -> payments.reopen(team, account, after()));
   }
 
   /** Plays an event that follows the last step, but that the next step does not follow. */
   void aside(Runnable event) {
-    long tag = lastStepTag;
+    String tag = lastStepTag;
     event.run();
     lastStepTag = tag;
   }
@@ -88,15 +92,20 @@ final class Story {
     }
   }
 
+  private long after() {
+    return CausalTag.parse(lastStepTag);
+  }
+
   /** Once an event of the story is dropped, its violations may be reported or not. */
   private Moment played(LongSupplier emit) {
     long droppedBefore = payments.dropped();
     long earliestNs = payments.clusterTimeNs();
-    lastStepTag = emit.getAsLong();
+    long latestNs = emit.getAsLong();
+    lastStepTag = CausalTag.format(latestNs);
     if (payments.dropped() > droppedBefore && !damaged) {
       damaged = true;
       expected.forEach(Expectations.Expected::excuse);
     }
-    return new Moment(earliestNs, lastStepTag);
+    return new Moment(earliestNs, latestNs);
   }
 }

@@ -48,18 +48,17 @@ class JsonAcrossChangesTest {
   void noPostAfterTheEffectiveTimeIsReadByTheRulesBefore() {
     CompletableFuture<JsonNode> applied =
         CompletableFuture.supplyAsync(() -> apply(PAID_FIRST.formatted("order.paid"), true));
-    Map<String, Instant> tagByOrder = new LinkedHashMap<>();
+    Map<String, Instant> timeByOrder = new LinkedHashMap<>();
     for (boolean isLast = false; !isLast; ) {
       isLast = applied.isDone();
-      String order = "o" + tagByOrder.size();
+      String order = "o" + timeByOrder.size();
       JsonNode answer = post(line("order.paid", order));
-      tagByOrder.put(order, Instant.parse(answer.path("tag").asString()));
+      timeByOrder.put(order, Instant.parse(answer.path("time").asString()));
     }
-    // A tag is a little later than its event.
-    Instant effective = Instant.parse(applied.join().path("effective").asString()).plusMillis(1);
-    tagByOrder.values().removeIf(tag -> tag.isBefore(effective));
+    Instant effective = Instant.parse(applied.join().path("effective").asString());
+    timeByOrder.values().removeIf(time -> time.isBefore(effective));
 
-    tagByOrder.keySet().forEach(order -> post(line("shipped", order)));
+    timeByOrder.keySet().forEach(order -> post(line("shipped", order)));
     post(line("shipped", "unpaid"));
 
     assertThat(judged("paid_first", "unpaid")).containsExactly("violation unpaid");

@@ -1,30 +1,44 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import org.jspecify.annotations.Nullable;
 
-/** The text form of {@link Emitter#tag}, for a header, a message or baggage. */
+/**
+ * Turns a causal tag into text, for a header, a message or baggage, and back.
+ *
+ * <p>The text has a time, and says whose events the tag follows. The {@code long} is only a time,
+ * for which this process remembers the rest while it is among its last few thousand tags. Later, or
+ * in another process, it still places its bearer in the trace, but proves no order.
+ */
 public final class CausalTag {
   /** The tag of an event with no known cause. */
   public static final long NONE = Tags.NONE;
 
   private CausalTag() {}
 
-  /** Returns 20 hex digits, of which the last four detect damage. */
+  /** Returns up to 36 hex digits, of which the last four detect damage. */
   public static String format(long tag) {
-    return Tags.format(tag);
+    RecentTags.Found found = new RecentTags.Found();
+    RecentTags.OF_PROCESS.find(tag, found);
+    return Tags.format(new Tag(found.timeNs, found.giver));
   }
 
   /**
-   * Reads a tag in any form: what {@link #format} gives, or a time in RFC 3339 as HTTP clients pass
-   * on. It never throws. Null, empty or damaged text gives {@link #NONE}, so that only the clocks
-   * order the event, and what they cannot order is a race.
+   * Reads a tag in any form: what an emitter or a node gives, a time in RFC 3339, or {@code
+   * TIME@SOURCE}. It never throws. Null, empty or damaged text gives {@link #NONE}, so that only
+   * the clocks order the event, and what they cannot order is a race.
    */
   public static long parse(@Nullable CharSequence text) {
+    Tag tag = read(text);
+    return RecentTags.OF_PROCESS.remember(tag.timeNs(), tag.giver());
+  }
+
+  static Tag read(@Nullable CharSequence text) {
     try {
-      return text == null || text.length() == 0 ? NONE : Tags.parse(text);
+      return text == null || text.length() == 0 ? Tag.NONE : Tags.parse(text);
     } catch (IllegalArgumentException damaged) {
-      return NONE;
+      return Tag.NONE;
     }
   }
 }

@@ -3,6 +3,8 @@ package io.slicewatch.emitter;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -61,15 +63,31 @@ public final class Emitter implements AutoCloseable {
 
   /**
    * Returns a causal tag. An event in any process that is emitted {@link Event#after} it is ordered
-   * after every event that this emitter has finished emitting. {@link CausalTag} gives it as text.
+   * after every event that this emitter has finished emitting. To send it to another process, or to
+   * keep it, use its {@linkplain CausalTag text}.
    */
   public long tag() {
-    return session.clock().tag();
+    long giver = session.clock().giver();
+    return RecentTags.OF_PROCESS.remember(session.clock().tag(), giver);
   }
 
-  /** Returns a {@link #tag} that also follows another, for passing on a tag that was received. */
+  /** Returns a {@link #tag} as text, for a header, a message or a table. */
+  public String tagAsText() {
+    long giver = session.clock().giver();
+    return Tags.format(new Tag(session.clock().tag(), giver));
+  }
+
+  /**
+   * Returns a {@link #tag} that also follows another, for passing on a tag that was received. A tag
+   * proves the order of only one source's events, so that one is kept if these need no proof.
+   */
   public long tagAfter(long received) {
-    return session.clock().tagAfter(received, session.ring().activity());
+    if (received > 0 && session.clock().isQuietBefore(received, session.ring().activity())) {
+      return received;
+    }
+    long own = tag();
+    RecentTags recent = RecentTags.OF_PROCESS;
+    return recent.timeOf(received) > recent.timeOf(own) ? received : own;
   }
 
   /**

@@ -2,6 +2,8 @@ package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.math.BigDecimal;
@@ -22,8 +24,12 @@ public final class Event {
   private static final String HEX_DIGITS = "0123456789abcdef";
 
   final FieldValues values = new FieldValues();
+  final RecentTags.Found cause = new RecentTags.Found();
   long ownNs;
+
+  /** The time that the event comes after, which is no earlier than that of its {@link #cause}. */
   long tag;
+
   long traceHigh;
   long traceLow;
   private @Nullable Recorder recorder;
@@ -42,7 +48,7 @@ public final class Event {
     event.recorder = recorder;
     event.values.reset(type);
     event.ownNs = SourceClock.NONE;
-    event.tag = SourceClock.NONE;
+    event.forgetTag();
     event.traceHigh = 0;
     event.traceLow = 0;
     return event;
@@ -121,8 +127,29 @@ public final class Event {
    * @param tag from {@link Emitter#tag} or {@link CausalTag#parse}. Of several, the latest counts
    */
   public Event after(long tag) {
-    this.tag = Math.max(this.tag, tag);
+    if (tag > this.tag) {
+      this.tag = tag;
+      RecentTags.OF_PROCESS.find(tag, cause);
+    }
     return this;
+  }
+
+  /**
+   * Does the same for a tag in any {@linkplain CausalTag#parse text form}. Null, empty or damaged
+   * text orders nothing.
+   */
+  public Event after(@Nullable CharSequence tag) {
+    Tag read = CausalTag.read(tag);
+    if (read.timeNs() > this.tag) {
+      this.tag = read.timeNs();
+      cause.set(read.timeNs(), read.giver());
+    }
+    return this;
+  }
+
+  void forgetTag() {
+    tag = Tags.NONE;
+    cause.set(Tags.NONE, Tags.NOBODY);
   }
 
   /**

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * notes the first thing that is wrong in place of throwing.
  */
 final class FieldValues {
-  /** Values start here, which leaves room to put a trace ID before them. */
-  static final int START = Protocol.TRACE_ID_BYTES;
+  /** Values start here, which leaves room to put a tag's giver and a trace ID before them. */
+  static final int START = Long.BYTES + Protocol.TRACE_ID_BYTES;
 
   private static final int UNSET = -1;
 

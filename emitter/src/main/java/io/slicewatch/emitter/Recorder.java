@@ -8,6 +8,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.wire.BigEndian;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -131,18 +132,28 @@ final class Recorder {
       BigEndian.putLong(values.bytes(), from + Long.BYTES, event.traceLow);
     }
     int shape = Records.shape(kind, index);
+    if (event.cause.giver != Tags.NOBODY) {
+      shape |= Records.HAS_GIVER;
+      from = putGiver(event, from);
+    }
     return switch (ring.append(
-        shape, stamp, origin, event.tag, values.bytes(), from, values.to())) {
+        shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to())) {
       case STORED -> EmitStatus.BUFFERED;
       case BLIND -> EmitStatus.DROPPED;
       case CLOSED -> EmitStatus.CLOSED;
     };
   }
 
+  /** Puts the giver of an event's tag before its body, and returns where that then starts. */
+  private static int putGiver(Event event, int bodyAt) {
+    BigEndian.putLong(event.values.bytes(), bodyAt - Long.BYTES, event.cause.giver);
+    return bodyAt - Long.BYTES;
+  }
+
   /** Drops an event whose own time or tag cannot be used. */
   private EmitStatus dropUntimed(Event event, int index, long moment, DropReason reason) {
     long stamp = clock.stampOfDrop(moment, event.ownNs);
-    event.tag = SourceClock.NONE;
+    event.forgetTag();
     long origin = clock.origin(stamp, moment, SourceClock.NONE, SourceClock.NONE);
     return drop(event, index, stamp, origin, reason);
   }
@@ -152,11 +163,15 @@ final class Recorder {
     boolean keyed = values.gatherKeys(maxEventBytes);
     int shape = Records.shape(keyed ? Records.LOST : Records.KEYLESS, index, reason);
     int from = keyed ? values.from() : values.to();
+    if (keyed && event.cause.giver != Tags.NOBODY) {
+      shape |= Records.HAS_GIVER;
+      from = putGiver(event, from);
+    }
     Ring.Outcome outcome =
         ring.hasRoom()
-            ? ring.append(shape, stamp, origin, event.tag, values.bytes(), from, values.to())
+            ? ring.append(shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to())
             : ring.appendOverflow(
-                shape, stamp, origin, event.tag, values.bytes(), from, values.to());
+                shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to());
     if (outcome == Ring.Outcome.CLOSED) {
       return EmitStatus.CLOSED;
     } else if (reason == DropReason.OVERFLOW) {

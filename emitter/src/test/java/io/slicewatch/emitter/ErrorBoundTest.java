@@ -155,7 +155,7 @@ class ErrorBoundTest {
   void aTagAheadWidensTheBoundsOfTheEventsThatItLifts() {
     Emitter emitter = host.connect(SOURCE);
     long tag = emitter.clusterTimeNs() + 900 * MS;
-    emit(host, emitter, tag);
+    emit(host, emitter, CausalTag.parse(tag + "@gateway"));
     emitEvery(emitter, 300, 5);
     List<Taken> events = checked(host);
     assertThat(events).map(Taken::tagNs).containsExactly(tag, 0L, 0L, 0L, 0L, 0L);
@@ -200,7 +200,7 @@ class ErrorBoundTest {
     host.run(2000);
 
     assertThat(checked(host)).extracting(Taken::timeNs).containsExactly(aheadNs + 1, aheadNs + 2);
-    assertThat(checked(host)).extracting(Taken::tagNs).containsExactly(aheadNs, CausalTag.NONE);
+    assertThat(checked(host)).extracting(Taken::tagNs).containsOnly(CausalTag.NONE);
   }
 
   @Test

@@ -160,7 +160,7 @@ class EventTest {
     String text = CausalTag.format(tag);
     assertThat(CausalTag.parse(text)).isEqualTo(tag);
     assertThat(CausalTag.parse(null)).isEqualTo(CausalTag.NONE);
-    assertThat(CausalTag.parse(Instant.EPOCH.plusNanos(tag).toString())).isEqualTo(tag);
+    assertThat(CausalTag.parse(Instant.ofEpochSecond(7, 123).toString())).isEqualTo(7_000_000_123L);
     assertThat(CausalTag.parse("junk")).isEqualTo(CausalTag.NONE);
     for (int i = 0; i < text.length(); i++) {
       char other = text.charAt(i) == '1' ? '2' : '1';

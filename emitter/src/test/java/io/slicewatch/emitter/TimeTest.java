@@ -5,6 +5,7 @@ import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.sender.ClockReadings;
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeTest {
   private final VirtualHost host = new VirtualHost(1);
+
+  private static Tag tagOf(Emitter emitter) {
+    return whole(emitter.tag());
+  }
+
+  private static Tag whole(long tag) {
+    return Tags.parse(CausalTag.format(tag));
+  }
 
   private List<Long> times() {
     host.run(1500);
@@ -46,23 +55,22 @@ class TimeTest {
     long tag = emitter.clusterTimeNs() + 900 * MS;
     hold(emitter, "a").after(tag).emit();
     hold(emitter, "b").emit();
-    assertThat(emitter.tag()).isEqualTo(Tags.sign(tag + 1, host.lane.only().info.incarnation()));
+    assertThat(tagOf(emitter)).isEqualTo(new Tag(tag + 1, host.lane.only().info.incarnation()));
     assertThat(times()).containsExactly(tag + 1, tag + 1);
   }
 
   @Test
-  void aGuessedTagIsItsEventsTimeAndNotOneThatTagsGiveOtherSources() {
+  void aGuessedTagNamesItsEventAlone() {
     Emitter emitter = host.start(Holds.source());
     long received = host.trueTimeNs() + 200 * MS;
     hold(emitter, "a").after(received).emit();
-    long first = emitter.tag();
+    Tag first = tagOf(emitter);
     hold(emitter, "b").emit();
-    long second = emitter.tag();
+    Tag second = tagOf(emitter);
 
-    // Whoever else gave or got one of these tags may have an event 1 ns after it.
-    assertThat(first).isBetween(received + 2, received + 1000);
-    assertThat(second).isBetween(first + 2, first + 1000);
-    assertThat(times()).containsExactly(first, second);
+    assertThat(times()).containsExactly(received + 1, received + 2);
+    long giver = Tags.oneEventOf(host.lane.only().info.incarnation());
+    assertThat(List.of(first, second)).containsExactly(new Tag(received + 1, giver), new Tag(received + 2, giver));
   }
 
   @Test
@@ -91,7 +99,7 @@ class TimeTest {
     List<Long> times = times();
     assertThat(host.lane.only().texts()).containsExactly("a 1", "FUTURE wild", "tagged 1");
     assertThat(times.get(0)).isBetween(firstNs - MS / 2, firstNs + MS / 2);
-    assertThat(times.get(2) - firstNs - 5 * MS).isBetween(2L, 257L);
+    assertThat(times.get(2) - firstNs - 5 * MS).isEqualTo(1);
   }
 
   @Test
@@ -123,9 +131,9 @@ class TimeTest {
     hold(emitter, "b").emit();
     List<Long> times = times();
     assertThat(times).hasSize(2);
-    assertThat(times.get(0)).isBetween(nowNs + 7, nowNs + 262);
-    assertThat(own).isEqualTo(Tags.sign(times.get(0), incarnation));
-    assertThat(times.get(1)).isBetween(own + 2, own + 257);
+    assertThat(times.get(0)).isEqualTo(nowNs + 6);
+    assertThat(whole(own)).isEqualTo(new Tag(times.get(0), incarnation));
+    assertThat(times.get(1)).isEqualTo(nowNs + 7);
   }
 
   @Test
@@ -133,17 +141,17 @@ class TimeTest {
     Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));
     long incarnation = host.lane.only().info.incarnation();
     long nowNs = emitter.clusterTimeNs();
-    long[] tags = new long[5000];
+    Tag[] tags = new Tag[5000];
     for (int i = 0; i < tags.length; i++) {
       hold(emitter, "h" + i).emit();
-      tags[i] = emitter.tag();
+      tags[i] = tagOf(emitter);
     }
     List<Long> times = times();
     for (int i = 0; i + 1 < tags.length; i++) {
-      assertThat(tags[i]).isBetween(times.get(i), times.get(i + 1) - 1);
-      assertThat(tags[i] == times.get(i) || Tags.isSignedBy(tags[i], incarnation)).isTrue();
+      assertThat(tags[i].timeNs()).isBetween(times.get(i), times.get(i + 1) - 1);
+      assertThat(tags[i].giver()).isEqualTo(incarnation);
     }
-    assertThat(tags[tags.length - 1] - nowNs).isLessThan(2 * MS);
+    assertThat(tags[tags.length - 1].timeNs() - nowNs).isLessThan(2 * MS);
   }
 
   @Test
@@ -151,18 +159,20 @@ class TimeTest {
     List<Emitter> ring =
         Stream.generate(() -> host.connect(Holds.source().bufferBytes(1 << 20))).limit(4).toList();
     long nowNs = ring.get(0).clusterTimeNs();
-    long[] tags = new long[2000];
+    Tag[] tags = new Tag[2000];
+    long last = CausalTag.NONE;
     for (int i = 0; i < tags.length; i++) {
-      hold(ring.get(i % 4), "a").after(i == 0 ? CausalTag.NONE : tags[i - 1]).emit();
-      tags[i] = ring.get(i % 4).tag();
+      hold(ring.get(i % 4), "a").after(last).emit();
+      last = ring.get(i % 4).tag();
+      tags[i] = whole(last);
     }
     host.run(1500);
     for (int i = 0; i < tags.length; i++) {
       FakeLane.Source source = host.lane.sources().get(i % 4);
       long timeNs = source.records.get(i / 4).timeNs();
-      assertThat(tags[i]).isIn(timeNs, Tags.sign(timeNs, source.info.incarnation()));
+      assertThat(tags[i]).isEqualTo(new Tag(timeNs, source.info.incarnation()));
     }
-    assertThat(tags[tags.length - 1] - nowNs).isLessThan(3 * MS);
+    assertThat(tags[tags.length - 1].timeNs() - nowNs).isLessThan(3 * MS);
   }
 
   @Test
@@ -170,11 +180,11 @@ class TimeTest {
     Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofMillis(200)));
     long coarseNs = host.trueTimeNs();
     hold(emitter, "before").at(coarseNs).emit();
-    long tag = emitter.tag();
+    Tag tag = tagOf(emitter);
     hold(emitter, "after").at(coarseNs).emit();
 
-    assertThat(times()).containsExactly(coarseNs, tag + 1);
-    assertThat(Tags.isSignedBy(tag, host.lane.only().info.incarnation())).isTrue();
+    assertThat(times()).containsExactly(coarseNs, coarseNs + 1);
+    assertThat(tag).isEqualTo(new Tag(coarseNs, host.lane.only().info.incarnation()));
     assertThat(host.lane.only().records.get(1).earliestNs())
         .isLessThanOrEqualTo(coarseNs - 200 * MS);
   }
@@ -234,16 +244,15 @@ class TimeTest {
     Emitter one = host.connect(Holds.source());
     Emitter other = host.connect(Holds.source());
     long received = one.clusterTimeNs() + aheadMs * MS;
-    List<Long> tags = new ArrayList<>();
+    List<Tag> tags = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       hold(one, "a").after(received + i * MS / 5).emit();
       hold(other, "b").after(received + i * MS / 5).emit();
-      tags.add(one.tag());
+      tags.add(tagOf(one));
     }
     host.run(1500);
-    assertThat(host.lane.sources().get(1).records)
-        .hasSize(20)
-        .noneMatch(taken -> tags.contains(taken.timeNs()));
+    assertThat(host.lane.sources().get(1).records).hasSize(20);
+    assertThat(tags).extracting(Tag::giver).containsOnly(host.lane.sources().get(0).info.incarnation());
   }
 
   @ParameterizedTest
@@ -292,15 +301,15 @@ class TimeTest {
   void everyTagOfASourceThatIsFarAheadProvesItsEvent() {
     Emitter emitter = host.connect(Holds.source());
     long received = emitter.clusterTimeNs() + 500 * MS;
-    List<Long> tags = new ArrayList<>();
+    List<Tag> tags = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       hold(emitter, "a").after(received + i * MS).emit();
-      tags.add(emitter.tag());
+      tags.add(tagOf(emitter));
     }
     List<Long> times = times();
     for (int i = 0; i < tags.size(); i++) {
       assertThat(tags.get(i))
-          .isIn(times.get(i), Tags.sign(times.get(i), host.lane.only().info.incarnation()));
+          .isEqualTo(new Tag(times.get(i), host.lane.only().info.incarnation()));
     }
   }
 

@@ -41,6 +41,7 @@ public final class EventBlock {
   private final int[] earlyNs;
   private final int[] lateNs;
   private final long[] tagsNs;
+  private final long[] tagGivers;
   private final boolean[] hasOwnTag;
   private int size;
 
@@ -58,6 +59,7 @@ public final class EventBlock {
     earlyNs = new int[capacity];
     lateNs = new int[capacity];
     tagsNs = new long[capacity];
+    tagGivers = new long[capacity];
     hasOwnTag = new boolean[capacity];
   }
 
@@ -93,7 +95,13 @@ public final class EventBlock {
     earlyNs[event] = early;
     lateNs[event] = late;
     tagsNs[event] = tagNs;
+    tagGivers[event] = Tags.NOBODY;
     hasOwnTag[event] = tagNs != Tags.NONE;
+  }
+
+  /** Says whose events that tag follows. Without this call it proves nothing. */
+  public void setTagGiver(int event, long giver) {
+    tagGivers[event] = giver;
   }
 
   /** Says that the event's tag is that of an earlier one of its source. */
@@ -137,6 +145,7 @@ public final class EventBlock {
     System.arraycopy(from.earlyNs, first, earlyNs, size, count);
     System.arraycopy(from.lateNs, first, lateNs, size, count);
     System.arraycopy(from.tagsNs, first, tagsNs, size, count);
+    System.arraycopy(from.tagGivers, first, tagGivers, size, count);
     System.arraycopy(from.hasOwnTag, first, hasOwnTag, size, count);
     size += count;
   }
@@ -204,6 +213,10 @@ public final class EventBlock {
    */
   public long tagNs(int event) {
     return tagsNs[event];
+  }
+
+  public long tagGiver(int event) {
+    return tagGivers[event];
   }
 
   public boolean hasOwnTag(int event) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.wire.Tags;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
@@ -21,12 +22,12 @@ public final class Sources {
   /** A row has 24 bits for a source, and keeps one value for timers. */
   public static final int MAX_SOURCES = (1 << 24) - 1;
 
-  private static final int ENTRY_BYTES = 140;
+  private static final int ENTRY_BYTES = 148;
   private static final long UNORDERED = 0x756E_6F72L;
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private record Entry(int id, long hash, long incarnation, byte[] utf8, String name) {}
+  private record Entry(int id, long hash, long incarnation, byte[] utf8, String name, long nameInTags) {}
 
   private volatile @Nullable Entry[] slots = new Entry[16];
   private volatile Entry[] byId = new Entry[8];
@@ -93,6 +94,11 @@ public final class Sources {
     return byId[source].incarnation;
   }
 
+  /** Returns the giver of a tag that names the source. */
+  public long nameInTags(int source) {
+    return byId[source].nameInTags;
+  }
+
   /** Returns a hash of the name and incarnation, which is the same in every process. */
   public long fingerprint(int source) {
     return byId[source].hash;
@@ -140,7 +146,7 @@ public final class Sources {
     }
     byte[] utf8 = Arrays.copyOfRange(name, offset, offset + length);
     Entry entry =
-        new Entry(size, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8));
+        new Entry(size, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8), Tags.named(utf8, 0, length));
     SLOT.setRelease(byId, entry.id, entry);
     place(slots, entry);
     nameBytes.addAndGet(length);

@@ -19,7 +19,6 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -338,7 +337,7 @@ class OutagesTest {
     assertThat(subscriber.verdicts()).hasSize(1);
     Verdict verdict = subscriber.verdicts().getFirst();
     long loanNs = ((Evidence.Event) verdict.evidence().getFirst()).timeNs();
-    assertThat(tag - loanNs).isBetween(0L, 2 * Tags.SIGNING_STEP_NS);
+    assertThat(tag - loanNs).isBetween(0L, 1000L);
     assertThat(verdict.timeNs()).isEqualTo(loanNs + HOURS.toNanos(24));
   }
 

@@ -136,7 +136,7 @@ class PostedTimesTest {
 
   @Test
   void aTagAheadKeepsLaterLinesAndLaterPostsBehindIt() {
-    long tagNs = post(0, event("shop", "hold", "first").unnumbered()).tagNs() + 500 * MS;
+    long tagNs = post(0, event("shop", "hold", "first").unnumbered()).tag().timeNs() + 500 * MS;
     Posted lifted = new Posted(RULES).line("shop", "hold", "a", Post.ABSENT, tagNs, false);
     post(
         1,
@@ -391,7 +391,7 @@ class PostedTimesTest {
   }
 
   private long nowNs() {
-    return post(0, event("clock", "use", "now").unnumbered()).tagNs();
+    return post(0, event("clock", "use", "now").unnumbered()).tag().timeNs();
   }
 
   private static Posted keylessCapture(long tagNs) {

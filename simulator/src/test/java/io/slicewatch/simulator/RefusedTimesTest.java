@@ -142,9 +142,9 @@ class RefusedTimesTest {
     Post first = at(posted(), "hold", "other", 0).as(Post.Numbering.CLIENT, 1, 0, coarse);
     Post later = at(posted(), "hold", "a", 0).as(Post.Numbering.CLIENT, 1, 1, coarse);
 
-    long tagNs = ((Post.Taken) submit(first, false)).tagNs();
+    long tagNs = ((Post.Taken) submit(first, false)).tag().timeNs();
 
-    assertThat(((Post.Taken) submit(later, false)).tagNs()).isGreaterThan(tagNs);
+    assertThat(((Post.Taken) submit(later, false)).tag().timeNs()).isGreaterThan(tagNs);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Utf8;
 import java.time.DateTimeException;
@@ -67,7 +68,9 @@ final class EventDecoder {
     readAtNs = events.timesNs[event] == Events.ABSENT ? untimedNs : events.timesNs[event];
     int type = declared.typeOf(line, name, readAtNs);
     events.types[event] = type;
-    events.tagsNs[event] = tagNs(line.find(line.optionals.after()));
+    Tag tag = tag(line.find(line.optionals.after()));
+    events.tagsNs[event] = tag.timeNs() == Tags.NONE ? Events.ABSENT : tag.timeNs();
+    events.tagGivers[event] = tag.giver();
     events.sourceless[event] = false;
     events.sources[event] = source();
     events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
@@ -159,13 +162,12 @@ final class EventDecoder {
     }
   }
 
-  private long tagNs(int member) {
+  private Tag tag(int member) {
     if (!line.hasValue(member)) {
-      return Events.ABSENT;
+      return Tag.NONE;
     }
     try {
-      long tagNs = times.parseTag(line.bytes, line.starts[member], line.ends[member]);
-      return tagNs == Tags.NONE ? Events.ABSENT : tagNs;
+      return times.parseTag(line.bytes, line.starts[member], line.ends[member]);
     } catch (DateTimeException e) {
       throw line.wrong(member, String.valueOf(e.getMessage()));
     }

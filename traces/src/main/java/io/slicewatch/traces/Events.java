@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 
 /**
@@ -23,6 +24,7 @@ public final class Events {
   int[] sources = new int[FIRST_CAPACITY];
   long[] timesNs = new long[FIRST_CAPACITY];
   long[] tagsNs = new long[FIRST_CAPACITY];
+  long[] tagGivers = new long[FIRST_CAPACITY];
   long[] sequences = new long[FIRST_CAPACITY];
   boolean[] lost = new boolean[FIRST_CAPACITY];
   boolean[] sourceless = new boolean[FIRST_CAPACITY];
@@ -43,6 +45,7 @@ public final class Events {
       sources = Arrays.copyOf(sources, capacity);
       timesNs = Arrays.copyOf(timesNs, capacity);
       tagsNs = Arrays.copyOf(tagsNs, capacity);
+      tagGivers = Arrays.copyOf(tagGivers, capacity);
       sequences = Arrays.copyOf(sequences, capacity);
       lost = Arrays.copyOf(lost, capacity);
       sourceless = Arrays.copyOf(sourceless, capacity);
@@ -90,6 +93,11 @@ public final class Events {
   /** The causal tag, or {@link #ABSENT}. */
   public long tagNs(int event) {
     return tagsNs[event];
+  }
+
+  /** Whose events the tag follows, or {@link Tags#NOBODY}. */
+  public long tagGiver(int event) {
+    return tagGivers[event];
   }
 
   /** How many lines of its source came before it. {@link TraceReader#decodeJson} leaves it 0. */

@@ -3,6 +3,7 @@ package io.slicewatch.traces;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -48,7 +49,6 @@ public final class Times {
   private static final int MAX_NUMBER_CHARS = 40;
   private static final int MINUTES_END = "2027-01-04T10:00".length();
   private static final int SECONDS_END = "2027-01-04T10:00:00".length();
-  private static final int HEX_TAG_CHARS = Tags.format(Tags.NONE).length();
   private static final List<Unit> UNITS = List.of(Unit.values());
   private static final String NOT_A_TIME =
       "which is not a time: write RFC 3339, as in 2027-01-04T10:00:00.120Z, or a number since 1970";
@@ -84,22 +84,32 @@ public final class Times {
     return isDate ? dateTime(bytes, start, end) : number(bytes, start, end);
   }
 
-  /** Reads a causal tag: a time, or the hex digits that an emitter gives. Empty and 0 are none. */
-  long parseTag(byte[] bytes, int from, int to) {
+  /** Reads a causal tag in any form that {@link Tags#parse} does. Empty and 0 are none. */
+  Tag parseTag(byte[] bytes, int from, int to) {
     if (from == to || (to - from == 1 && bytes[from] == '0')) {
-      return Tags.NONE;
-    } else if (to - from != HEX_TAG_CHARS || !isHex(bytes, from, to)) {
-      return parse(bytes, from, to);
+      return Tag.NONE;
+    } else if (Tags.isHexLength(to - from) && isHex(bytes, from, to)) {
+      return hexTag(new String(bytes, from, to - from, ISO_8859_1));
     }
-    String text = new String(bytes, from, to - from, ISO_8859_1);
-    if (!Tags.isHex(text)) {
-      throw new DateTimeException("which is a damaged tag: its check digits are wrong");
+    for (int mark = from; mark < to - 1; mark++) {
+      if (bytes[mark] == Tags.BEFORE_NAME) {
+        return new Tag(parse(bytes, from, mark), Tags.named(bytes, mark + 1, to));
+      }
     }
-    long tagNs = Tags.parse(text);
-    if (tagNs < -LIMIT_S * SECOND_NS || tagNs >= LIMIT_S * SECOND_NS) {
+    return Tag.bare(parse(bytes, from, to));
+  }
+
+  private static Tag hexTag(String text) {
+    Tag tag;
+    try {
+      tag = Tags.parse(text);
+    } catch (IllegalArgumentException damaged) {
+      throw new DateTimeException("which is " + damaged.getMessage(), damaged);
+    }
+    if (tag.timeNs() < -LIMIT_S * SECOND_NS || tag.timeNs() >= LIMIT_S * SECOND_NS) {
       throw new DateTimeException(OUT_OF_RANGE);
     }
-    return tagNs;
+    return tag;
   }
 
   private static boolean isHex(byte[] bytes, int from, int to) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,14 +106,14 @@ class SavedFilesTest {
   @Test
   void everyFormOfATagOrdersAlike() {
     long tagNs = 1_799_056_805_000_000_007L;
-    String hex = Tags.format(tagNs);
+    String hex = Tags.format(Tag.bare(tagNs));
     String line = "{\"event\":\"ping\",\"time\":1799056800,\"id\":1,\"after\":%s}";
 
-    for (String tag : List.of(hex, "2027-01-04T10:00:05.000000007Z", Long.toString(tagNs))) {
+    for (String tag : List.of(hex, Tags.format(new Tag(tagNs, -7)), tagNs + "@auth", "2027-01-04T10:00:05.000000007Z@a@b", "2027-01-04T10:00:05.000000007Z", Long.toString(tagNs))) {
       assertThat(read(line.formatted('"' + tag + '"')).events())
           .containsExactly(" 2027-01-04T10:00:05.000000008Z ping(1)");
     }
-    assertThat(read(line.formatted('"' + Tags.format(Tags.NONE) + '"')).events())
+    assertThat(read(line.formatted('"' + Tags.format(Tag.NONE) + '"')).events())
         .containsExactly(EVENT + "1)");
     assertThatThrownBy(() -> read(line.formatted("\"0" + hex.substring(1) + '"')))
         .hasMessageContaining("damaged tag");

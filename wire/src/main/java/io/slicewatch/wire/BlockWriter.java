@@ -5,7 +5,8 @@ package io.slicewatch.wire;
  *
  * <pre>
  * record  = [timing]  head:varint  time:varint  body
- * timing  = 0x80 + flags  0x00  [earlyNs:varint lateNs:varint]  [liftNs:varint]  [tagAgeNs:varint]
+ * timing  = 0x80 + flags  0x00  [earlyNs:varint lateNs:varint]  [liftNs:varint]  [tag]
+ * tag     = ageNs:varint  [giver:8]
  * head    = schema index * 4 + kind
  * kind 0    an event               values
  * kind 1    an event in a trace    traceId:16  values
@@ -25,7 +26,7 @@ package io.slicewatch.wire;
  */
 public final class BlockWriter {
   /** The most that a record takes besides its values. */
-  public static final int MAX_OVERHEAD_BYTES = 80;
+  public static final int MAX_OVERHEAD_BYTES = 88;
 
   static final int EVENT = 0;
   static final int TRACED = 1;
@@ -36,6 +37,7 @@ public final class BlockWriter {
   static final int HAS_BOUND = 1;
   static final int HAS_LIFT = 2;
   static final int HAS_TAG = 4;
+  static final int HAS_GIVER = 8;
 
   private long previousNs;
   private long earlyNs;
@@ -43,6 +45,7 @@ public final class BlockWriter {
   private boolean boundChanged;
   private long liftNs;
   private long tagNs;
+  private long tagGiver;
 
   /** Starts a new block, whose records have no error until {@link #bound} is called. */
   public void reset() {
@@ -50,7 +53,7 @@ public final class BlockWriter {
     earlyNs = 0;
     lateNs = 0;
     boundChanged = false;
-    cause(0, Tags.NONE);
+    cause(0, Tags.NONE, Tags.NOBODY);
   }
 
   /**
@@ -69,10 +72,12 @@ public final class BlockWriter {
    *
    * @param liftNs how far its time was raised, which adds to its early bound
    * @param tagNs its causal tag, or {@link Tags#NONE}. One too old to decide a race is left out
+   * @param tagGiver its giver. A tag of {@link Tags#NOBODY} decides no race either
    */
-  public BlockWriter cause(long liftNs, long tagNs) {
+  public BlockWriter cause(long liftNs, long tagNs, long tagGiver) {
     this.liftNs = liftNs;
-    this.tagNs = tagNs;
+    this.tagNs = tagGiver == Tags.NOBODY ? Tags.NONE : tagNs;
+    this.tagGiver = tagGiver;
     return this;
   }
 
@@ -122,9 +127,9 @@ public final class BlockWriter {
         tagNs > 0 && tagAgeNs > 0 && tagAgeNs <= Protocol.MAX_ERROR_NS + earlyNs + liftNs;
     int end =
         writeTiming(
-            target, offset, boundChanged, earlyNs, lateNs, liftNs, tagMatters ? tagAgeNs : 0);
+            target, offset, boundChanged, earlyNs, lateNs, liftNs, tagMatters ? tagAgeNs : 0, tagMatters ? tagGiver : Tags.NOBODY);
     boundChanged = false;
-    cause(0, Tags.NONE);
+    cause(0, Tags.NONE, Tags.NOBODY);
     return end;
   }
 
@@ -136,9 +141,10 @@ public final class BlockWriter {
       long earlyNs,
       long lateNs,
       long liftNs,
-      long tagAgeNs) {
+      long tagAgeNs,
+      long tagGiver) {
     int flags =
-        (hasBound ? HAS_BOUND : 0) | (liftNs != 0 ? HAS_LIFT : 0) | (tagAgeNs != 0 ? HAS_TAG : 0);
+        (hasBound ? HAS_BOUND : 0) | (liftNs != 0 ? HAS_LIFT : 0) | (tagAgeNs != 0 ? HAS_TAG : 0) | (tagGiver != Tags.NOBODY ? HAS_GIVER : 0);
     if (flags == 0) {
       return offset;
     }
@@ -150,7 +156,14 @@ public final class BlockWriter {
     if (liftNs != 0) {
       offset = Varints.write(liftNs, target, offset);
     }
-    return tagAgeNs == 0 ? offset : Varints.write(tagAgeNs, target, offset);
+    if (tagAgeNs != 0) {
+      offset = Varints.write(tagAgeNs, target, offset);
+    }
+    if (tagGiver != Tags.NOBODY) {
+      BigEndian.putLong(target, offset, tagGiver);
+      offset += Long.BYTES;
+    }
+    return offset;
   }
 
   private long advanceTo(long timeNs) {

@@ -42,6 +42,7 @@ public final class EventCursor {
   private long boundLateNs;
   private long liftNs;
   private long tagAgeNs;
+  private long tagGiver;
 
   /** Returns the field types of each schema, for {@link #reset}. Compute it once for a source. */
   public static FieldType[][] layouts(List<EventSchema> schemas) {
@@ -91,6 +92,7 @@ public final class EventCursor {
     recordOffset = offset;
     liftNs = 0;
     tagAgeNs = 0;
+    tagGiver = Tags.NOBODY;
     if (bytes[offset] < 0 && offset + 1 < limit && bytes[offset + 1] == 0) {
       readTiming(check);
     }
@@ -118,7 +120,7 @@ public final class EventCursor {
 
   private void readTiming(boolean check) {
     int flags = Byte.toUnsignedInt(bytes[offset]) - BlockWriter.TIMING;
-    require(flags > 0 && flags < 2 * BlockWriter.HAS_TAG);
+    require(flags > 0 && flags < 2 * BlockWriter.HAS_GIVER);
     offset += 2;
     if ((flags & BlockWriter.HAS_BOUND) != 0) {
       boundEarlyNs = varint(check, MAX_STATED_NS);
@@ -129,6 +131,11 @@ public final class EventCursor {
     }
     if ((flags & BlockWriter.HAS_TAG) != 0) {
       tagAgeNs = varint(check, MAX_STATED_NS);
+    }
+    if ((flags & BlockWriter.HAS_GIVER) != 0) {
+      require(offset + Long.BYTES <= limit);
+      tagGiver = BigEndian.getLong(bytes, offset);
+      offset += Long.BYTES;
     }
   }
 
@@ -203,6 +210,11 @@ public final class EventCursor {
     return tagAgeNs == 0 ? Tags.NONE : timeNs - tagAgeNs;
   }
 
+  /** Returns the giver of that tag, or {@link Tags#NOBODY}. */
+  public long tagGiver() {
+    return tagGiver;
+  }
+
   /**
    * Writes the record's timing, head and time as those of a block's first record, in at most {@link
    * BlockWriter#MAX_OVERHEAD_BYTES}, and returns the offset after them. With the bytes from {@link
@@ -210,7 +222,7 @@ public final class EventCursor {
    */
   public int writeAsFirst(byte[] target, int at) {
     boolean hasBound = (boundEarlyNs | boundLateNs) != 0;
-    at = BlockWriter.writeTiming(target, at, hasBound, boundEarlyNs, boundLateNs, liftNs, tagAgeNs);
+    at = BlockWriter.writeTiming(target, at, hasBound, boundEarlyNs, boundLateNs, liftNs, tagAgeNs, tagGiver);
     int index = kind == BlockWriter.UNKNOWN ? schemaIndex + 1 : schemaIndex;
     return Varints.write(timeNs, target, Varints.write(index << 2 | kind, target, at));
   }

@@ -11,7 +11,10 @@ import java.nio.ByteBuffer;
  */
 public final class Protocol {
   /** {@code 0x89 S W} and the version. No HTTP request or TLS handshake starts like this. */
-  public static final int MAGIC = 0x89535704;
+  public static final int MAGIC = 0x89535705;
+
+  /** Version 4, whose tags have no givers. Nodes take it. */
+  public static final int MAGIC_V4 = 0x89535704;
 
   /** Version 3, which takes no detours and has a shorter {@link Request.Time}. Nodes take it. */
   public static final int MAGIC_V3 = 0x89535703;
@@ -67,7 +70,7 @@ public final class Protocol {
 
   /** Returns whether a connection's first four bytes are those of an emitter that nodes take. */
   public static boolean isEmitter(int magic) {
-    return magic == MAGIC || magic == MAGIC_V3 || magic == MAGIC_V2;
+    return magic == MAGIC || magic == MAGIC_V4 || magic == MAGIC_V3 || magic == MAGIC_V2;
   }
 
   /** Returns the lane number that asks any node to pass a connection on to a lane's primary. */

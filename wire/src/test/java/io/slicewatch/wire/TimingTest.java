@@ -19,14 +19,14 @@ class TimingTest {
   @Test
   void aBoundLastsUntilItChangesAndALiftAndATagAreOneRecords() {
     assertThat(walk(cursor(bytes, timedBlock())))
-        .containsExactly("0 -5 +7 none", "1 -35 +7 -2", "2 -5 +7 none", "3 -0 +0 none");
+        .containsExactly("0 -5 +7 none", "1 -35 +7 -2 of -9", "2 -5 +7 none", "3 -0 +0 none");
   }
 
   @Test
   void anUnchangedBoundAndAnOldTagTakeNoBytes() {
     BlockWriter writer = new BlockWriter();
     int first = writer.bound(5, 7).event(bytes, 0, 0, T);
-    int second = writer.bound(5, 7).cause(0, T - 2_000_000_000).event(bytes, first, 0, T + 1);
+    int second = writer.bound(5, 7).cause(0, T - 2_000_000_000, -9).event(bytes, first, 0, T + 1);
     assertThat(second - first).isEqualTo(2);
   }
 
@@ -47,31 +47,43 @@ class TimingTest {
   }
 
   @Test
-  void aSignedTagIsTheNextTimeThatNamesItsSource() {
+  void aTagProvesNothingAboutAnySourceButItsGiver() {
     Random random = new Random(1);
-    int strangers = 0;
-    for (int i = 0; i < 100_000; i++) {
-      long timeNs = T + random.nextInt(Integer.MAX_VALUE);
+    for (int i = 0; i < 500_000; i++) {
+      long tagNs = T + random.nextInt(2) * random.nextLong(Integer.MAX_VALUE);
       long incarnation = random.nextLong();
-      long tag = Tags.sign(timeNs, incarnation);
-      assertThat(tag - timeNs).isBetween(0L, 2 * Tags.SIGNING_STEP_NS);
-      assertThat(Tags.isSignedBy(tag, incarnation)).isTrue();
-      assertThat(Tags.sign(tag, incarnation)).isEqualTo(tag);
-      strangers += Tags.isSignedBy(tag, incarnation + 1) ? 1 : 0;
+      long name = random.nextLong();
+      assertThat(Tags.proves(tagNs, incarnation, T, incarnation, name)).isTrue();
+      assertThat(Tags.proves(tagNs, incarnation, tagNs + 1, incarnation, name)).isFalse();
+      assertThat(Tags.proves(tagNs, incarnation + 1, T, incarnation, name)).isFalse();
+      assertThat(Tags.proves(tagNs, Tags.NOBODY, T, incarnation, name)).isFalse();
     }
-    assertThat(strangers).isLessThan(10);
   }
 
   @Test
   void everyFormOfATagReadsAlike() {
-    long tag = T + 123_456_789;
-    assertThat(List.of(Tags.format(tag), Instant.EPOCH.plusNanos(tag).toString(), "" + tag))
-        .allMatch(text -> Tags.parse(text) == tag);
-    assertThat(Tags.parse("2027-01-15T09:00:00.123456789+01:00")).isEqualTo(tag);
-    for (String bad :
-        List.of("", "soon", "0" + Tags.format(tag).substring(1), "9999-01-01T00:00Z")) {
+    Tag bare = Tag.bare(T + 123_456_789);
+    // The published FNV-1a hash of "foobar".
+    Tag named = new Tag(bare.timeNs(), 0x85944171F73967E8L);
+    for (String time :
+        List.of(Instant.EPOCH.plusNanos(bare.timeNs()).toString(), "" + bare.timeNs(), "2027-01-15T09:00:00.123456789+01:00")) {
+      assertThat(Tags.parse(time)).isEqualTo(bare);
+      assertThat(Tags.parse(time + "@foobar")).isEqualTo(named);
+    }
+    assertThat(List.of(bare, named)).allMatch(tag -> Tags.parse(Tags.format(tag)).equals(tag));
+    String damaged = "0" + Tags.format(bare).substring(1);
+    for (String bad : List.of("", "soon", damaged, "9999-01-01T00:00Z", T + "@", "@foobar")) {
       assertThatIllegalArgumentException().isThrownBy(() -> Tags.parse(bad));
     }
+  }
+
+  @Test
+  void aTagOfProtocol4IsReadAndHasNoGiver() {
+    byte[] block = HexFormat.of().parseHex("840003000a");
+    EventCursor cursor = cursor(block, block.length);
+
+    assertThat(cursor.nextChecked()).isTrue();
+    assertThat(new Tag(cursor.tagNs(), cursor.tagGiver())).isEqualTo(Tag.bare(7));
   }
 
   /** The bytes are what release 0.1.0 encodes. */
@@ -98,7 +110,7 @@ class TimingTest {
   private int timedBlock() {
     BlockWriter writer = new BlockWriter();
     int at = writer.bound(5, 7).event(bytes, 0, 0, T);
-    at = writer.cause(30, T - 2).event(bytes, at, 0, T + 1);
+    at = writer.cause(30, T - 2, -9).event(bytes, at, 0, T + 1);
     at = writer.unknown(bytes, at, -1, T + 2, T + 2, 1, DropReason.CLOCK);
     return writer.bound(0, 0).event(bytes, at, 0, T + 3);
   }
@@ -117,7 +129,7 @@ class TimingTest {
   private static List<String> walk(EventCursor cursor) {
     List<String> records = new ArrayList<>();
     while (cursor.nextChecked()) {
-      String tag = cursor.tagNs() == Tags.NONE ? "none" : Long.toString(cursor.tagNs() - T);
+      String tag = cursor.tagNs() == Tags.NONE ? "none" : (cursor.tagNs() - T) + " of " + cursor.tagGiver();
       records.add(
           "%d -%d +%d %s".formatted(cursor.timeNs() - T, cursor.earlyNs(), cursor.lateNs(), tag));
     }

@@ -110,17 +110,18 @@ final class EntryRouter implements LaneRecords {
     boolean isOrdered = Sources.isOrdered(source.incarnation());
     cursor.reset(declarations.layouts, bytes, offset, length);
     long lastTagNs = Tags.NONE;
+    long lastGiver = Tags.NOBODY;
     for (long sequence = firstSequence; cursor.next(); sequence++) {
-      // An event follows its source's earlier ones, and so their causes too.
-      boolean inherits =
-          isOrdered
-              && cursor.tagNs() == Tags.NONE
-              && cursor.timeNs() - cursor.earlyNs() - lastTagNs < INHERITED_TAG_NS;
-      lastTagNs = inherits ? lastTagNs : cursor.tagNs();
-      router.setTiming(cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
-      if (inherits) {
+      boolean hasProof = cursor.tagGiver() != Tags.NOBODY;
+      router.setTiming(cursor.earlyNs(), cursor.lateNs(), hasProof ? cursor.tagNs() : Tags.NONE);
+      if (hasProof) {
+        lastTagNs = cursor.tagNs();
+        lastGiver = cursor.tagGiver();
+      } else if (isOrdered && cursor.timeNs() - cursor.earlyNs() - lastTagNs < INHERITED_TAG_NS) {
+        // An event follows its source's earlier ones, and so their causes too.
         router.inheritTag(lastTagNs);
       }
+      router.setTagGiver(lastGiver);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,

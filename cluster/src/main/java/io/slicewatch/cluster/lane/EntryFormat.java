@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * The log adds the checksum.
  */
 final class EntryFormat {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int FIRST_WITH_BOUNDS = 3;
   private static final int FIRST_WITH_TWO_BOUNDS = 4;
   private static final int EVENTS = 1;

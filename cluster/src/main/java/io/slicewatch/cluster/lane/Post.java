@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -180,7 +182,8 @@ public record Post(
     "lost",
     "traceOffset",
     "offset",
-    "length"
+    "length",
+    "tagGiver"
   })
   public record Line(
       int number,
@@ -190,7 +193,13 @@ public record Post(
       boolean lost,
       int traceOffset,
       int offset,
-      int length) {}
+      int length,
+      long tagGiver) {
+    /** An event with no tag, or one that is only a time. */
+    public Line(int number, int schema, long timeNs, long tagNs, boolean lost, int traceOffset, int offset, int length) {
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+    }
+  }
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
     return new Post(schemas, newParts, values, newArrival, relay, loan);
@@ -229,14 +238,14 @@ public record Post(
    * @param repeated the events that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
-   * @param tagNs a signed causal tag for what follows these events
+   * @param tag a causal tag for what follows these events
    * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */
   public record Taken(
       int repeated,
       boolean repeatsMayBeRefused,
       Map<Integer, DropReason> refused,
-      long tagNs,
+      Tag tag,
       long answerAtNs)
       implements LaneMessage {}
 

@@ -469,7 +469,7 @@ public final class PostDesk implements Actor {
   private void giveBack(Post post, Post.Taken taken) {
     Post.Loan loan = post.loan();
     if (loan != null && taken.refused().isEmpty() && !taken.repeatsMayBeRefused()) {
-      long afterNs = Math.max(loan.afterNs(), taken.tagNs());
+      long afterNs = Math.max(loan.afterNs(), taken.tag().timeNs());
       spareLoans.addFirst(
           new Post.Loan(loan.incarnation(), loan.firstSequence() + post.size(), afterNs));
       if (spareLoans.size() > MAX_SPARE_LOANS) {

@@ -6,7 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -193,18 +193,22 @@ final class Posts {
       Map<Integer, DropReason> refused = acceptOwnTimes(post, known, nowNs);
       return new Post.Taken(repeated, doubtful, refused, tagOf(first, nowNs), 0);
     }
-    Map<Integer, DropReason> refused = acceptStamped(post, known, mayBeLate, nowNs);
+    Set<String> types = newTypes(post);
+    long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
+    Stamps stamps = stamp(post, types, refusedFromNs, mayBeLate, nowNs);
+    Post.Loan loan = loanOf(post, refusedFromNs);
+    Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
-    long tagNs = settledNs > 0 ? settledNs : tagOf(first, nowNs);
+    Tag tag = settledNs > 0 ? new Tag(settledNs, loan.incarnation()) : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(postWatch.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
-    return new Post.Taken(repeated, doubtful, refused, tagNs, tagNs + 1 + 4 * errorNs);
+    return new Post.Taken(repeated, doubtful, refused, tag, tag.timeNs() + 1 + 4 * errorNs);
   }
 
   /** A source that came back from its receipt has no last time. */
-  private long tagOf(Post.Part part, long nowNs) {
+  private Tag tagOf(Post.Part part, long nowNs) {
     long lastNs = requireNonNull(find(part)).lastNs;
-    return Tags.sign(lastNs > 0 ? lastNs : nowNs, part.incarnation());
+    return lastNs > 0 ? new Tag(lastNs, part.incarnation()) : Tag.bare(nowNs);
   }
 
   private Map<Integer, DropReason> acceptOwnTimes(Post post, @Nullable Source known, long nowNs) {
@@ -238,16 +242,13 @@ final class Posts {
    */
   private static long afterLastTag(Post.Part part, Source source) {
     boolean races = requireNonNull(part.ownTimes()).errorNs() > 0 && source.lastNs > 0;
-    return races ? Tags.sign(source.lastNs, part.incarnation()) + 1 : source.lastNs;
+    return races ? source.lastNs + 1 : source.lastNs;
   }
 
   private Map<Integer, DropReason> acceptStamped(
-      Post post, @Nullable Source known, boolean mayBeLate, long nowNs) {
+      Post post, @Nullable Source known, Stamps stamps, Post.Loan loan, long nowNs) {
     Post.Part first = post.parts().getFirst();
     int repeats = repeats(first, known);
-    Set<String> types = newTypes(post);
-    long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
-    Stamps stamps = stamp(post, types, refusedFromNs, mayBeLate, nowNs);
     Source source = known != null ? known : sources.enrol(first, nowNs);
     if (repeats == first.lines().size()) {
       return Map.of();
@@ -255,7 +256,6 @@ final class Posts {
     if (first.numbering() == Post.Numbering.CLIENT) {
       sources.gather(source, post);
     }
-    Post.Loan loan = loanOf(post, refusedFromNs);
     PostWriter writer = new PostWriter(draft, intake, post, stamps, 0, nowNs);
     long lastNs = stamps.firstNs();
     for (Post.Part part : post.parts()) {
@@ -263,7 +263,7 @@ final class Posts {
       lastNs = Math.max(lastNs, writer.write(numbered, repeats, stamps.firstNs(), source));
     }
     long next = first.firstSequence() + first.lines().size();
-    sources.wrote(source, writer, next, lastNs, Tags.sign(lastNs, loan.incarnation()));
+    sources.wrote(source, writer, next, lastNs, lastNs);
     return writer.refused();
   }
 

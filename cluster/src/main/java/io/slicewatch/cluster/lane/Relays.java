@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ final class Relays {
         && relay.next() == known.nextSequence
         && isOnlyDeath(relay)) {
       // Its retirement has covered that.
-      return new Post.Taken(0, false, Map.of(), 0, 0);
+      return new Post.Taken(0, false, Map.of(), Tag.NONE, 0);
     }
     long earliestNs = earliestNs(post, relay);
     boolean isStale =
@@ -74,7 +75,7 @@ final class Relays {
     long promisedNs = known == null ? 0 : known.promiseNs;
     if (known != null && isStale) {
       relay.losses().forEach(loss -> record(loss, known, promisedNs, nowNs));
-      return new Post.Taken(0, false, Map.of(), 0, 0);
+      return new Post.Taken(0, false, Map.of(), Tag.NONE, 0);
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.openLog(post, log, earliestNs, nowNs);
@@ -89,7 +90,7 @@ final class Relays {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
     }
     sources.finish(log, source, nowNs);
-    return new Post.Taken(0, false, writer.refused(), 0, 0);
+    return new Post.Taken(0, false, writer.refused(), Tag.NONE, 0);
   }
 
   private static boolean isOnlyDeath(Post.Relay relay) {

@@ -11,7 +11,6 @@ import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ final class Outbox {
   private final RingReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
   private long sentSequence;
-  private long writtenNs;
   private long acknowledgedEvents;
   private long acknowledgedDrops;
   private long reportedBlindDrops;
@@ -162,11 +160,7 @@ final class Outbox {
     int type = next.schemaIndex();
     int kind = next.kind();
     block.bound(next.earlyNs(), next.lateNs());
-    // One tag lifts several sources to one time, so the time of this source's own last event would
-    // pass for proof about theirs.
-    boolean namesCause = kind <= Records.LOST && next.causeNs() != writtenNs;
-    block.cause(next.liftNs(), namesCause ? next.causeNs() : Tags.NONE);
-    writtenNs = timeNs;
+    block.cause(next.liftNs(), next.causeNs(), next.tagGiver());
     if (kind == Records.BLIND) {
       return block.unknown(
           target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);

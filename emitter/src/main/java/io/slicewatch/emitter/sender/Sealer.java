@@ -85,7 +85,7 @@ final class Sealer {
       boolean keepsGuess =
           clock.gaveGuessedTag() && guessErrorNs <= GOOD_GUESS_NS && record.origin() > 0;
       long unliftedNs = keepsGuess ? record.origin() : emittedNs;
-      stampNs = tag < unliftedNs ? unliftedNs : clock.liftedBy(tag, unliftedNs);
+      stampNs = Math.max(unliftedNs, tag + 1);
     }
     clock.stayFrom(stampNs);
     record.restamp(stampNs, ownTimes ? ownNs : moment);

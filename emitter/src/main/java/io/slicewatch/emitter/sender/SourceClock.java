@@ -23,29 +23,11 @@ public final class SourceClock {
   /** In place of a time or a tag: none was given. */
   public static final long NONE = Tags.NONE;
 
-  /**
-   * Signing a tag lifts the source's next events a little. One that is ahead by this much, beyond
-   * its clock's error, signs only once in {@link #SIGNING_PAUSE_NS} on average, so that it cannot
-   * run away.
-   */
-  private static final long MOST_SIGNING_LIFT_NS = 500_000;
-
-  private static final long SIGNING_PAUSE_NS = 10_000_000;
-
-  /** How many pauses may be saved up for a burst of tags. */
-  private static final int SIGNING_BURST = 4;
-
-  /**
-   * A tag that is further ahead than any healthy clock lifts its event by exactly 1 ns. Other
-   * sources may get that time too, so this is done only while a tag after it can be signed.
-   */
-  private static final long FAR_AHEAD_NS = 10_000_000;
-
   private final ClusterTime time;
   private final boolean ownTimes;
   private final long incarnation;
 
-  /** Whether own times have no bound, so that none races and a tag need prove nothing. */
+  /** Whether own times have no bound, so that a tag must not move the later ones. */
   private final boolean isExact;
 
   /** The greatest stamp that the clock alone does not account for. */
@@ -54,18 +36,11 @@ public final class SourceClock {
   /** The greatest tag handed out. Later events are later, or it would prove them earlier. */
   private final AtomicLong taggedNs = new AtomicLong();
 
-  /** For own times: the greatest that events and their tags have given. */
-  private final AtomicLong statedNs = new AtomicLong();
-
   private final AtomicLong guessedNs = new AtomicLong();
   private final AtomicLong guessedTagNs = new AtomicLong();
   private final AtomicLong ownPromiseNs = new AtomicLong();
   private volatile boolean provisional;
   private volatile boolean gaveGuessedTag;
-  private volatile long nextSigningNs;
-
-  /** The latest stamp that is 1 ns after a received tag, and so may be other sources' too. */
-  private volatile long sharedNs;
 
   /** Whether it has dropped an event as too far ahead since it last reported a jump. */
   private volatile boolean droppedFuture;
@@ -97,31 +72,10 @@ public final class SourceClock {
       droppedFuture = true;
       return FUTURE;
     } else if (ownTimes) {
-      long givenNs = raise(statedNs, Math.max(ownNs, tag + 1));
-      return raise(aheadNs, Math.max(givenNs, taggedNs.get() + 1));
+      return raise(aheadNs, Math.max(ownNs, Math.max(tag, taggedNs.get()) + 1));
     }
     long afterNs = Math.max(tag, taggedNs.get());
-    if (afterNs < nowNs) {
-      return Math.max(nowNs, aheadNs.get());
-    }
-    return raise(aheadNs, afterNs == tag ? liftedBy(tag, nowNs) : ownTimeAfter(afterNs));
-  }
-
-  /** Returns the time of an event whose tag is not behind the time at which it happened. */
-  long liftedBy(long tag, long happenedNs) {
-    if (tag - happenedNs <= FAR_AHEAD_NS || !maySignAhead(tag - happenedNs, happenedNs)) {
-      return ownTimeAfter(tag);
-    }
-    sharedNs = Math.max(sharedNs, tag + 1);
-    return tag + 1;
-  }
-
-  /**
-   * Returns a time just after a tag that other sources are unlikely to pick. An unsigned tag proves
-   * the order of any event with exactly its time, so one tag must not lift two sources alike.
-   */
-  private long ownTimeAfter(long tag) {
-    return tag + 2 + (((tag ^ incarnation) * 0x9E3779B97F4A7C15L) >>> 56);
+    return afterNs < nowNs ? Math.max(nowNs, aheadNs.get()) : raise(aheadNs, afterNs + 1);
   }
 
   /** Returns the origin that goes with a stamp. */
@@ -135,7 +89,7 @@ public final class SourceClock {
       raise(guessedNs, Math.max(ownNs, causeNs + 1));
       return Math.min(ownNs, Records.MAX_ORIGIN_NS);
     }
-    long leastNs = Math.max(wallNs, ownTimeAfter(Math.max(causeNs, guessedTagNs.get())));
+    long leastNs = Math.max(wallNs, Math.max(causeNs, guessedTagNs.get()) + 1);
     long seenNs = guessedNs.get();
     while (!guessedNs.compareAndSet(seenNs, Math.max(leastNs, seenNs + 1))) {
       seenNs = guessedNs.get();
@@ -161,58 +115,38 @@ public final class SourceClock {
   }
 
   /**
-   * Returns a tag that orders its bearer after every event so far. To prove that order, it is
-   * signed or else it is exactly the time of the last event.
+   * Returns the giver of a {@link #tag} that is taken after this call. Guessed times may yet be
+   * replaced by earlier ones, so a guessed tag speaks only of the event that keeps its time.
    */
+  public long giver() {
+    if (!provisional) {
+      return incarnation;
+    }
+    return ownTimes && !isExact ? Tags.NOBODY : Tags.oneEventOf(incarnation);
+  }
+
+  /** Returns the time of a tag that orders its bearer after every event so far. */
   public long tag() {
     if (provisional) {
       gaveGuessedTag = true;
       long tag = guessedNs.get();
       raise(guessedTagNs, tag);
-      return ownTimes && !isExact && tag != NONE ? ownTimeAfter(tag) : tag;
-    } else if (ownTimes) {
-      return tagOfOwnTimes();
+      return tag;
     }
-    long nowNs = time.latestNs();
-    long latestNs = Math.max(nowNs, aheadNs.get());
-    long liftNs = latestNs - nowNs;
-    boolean isNear = liftNs - MOST_SIGNING_LIFT_NS <= Math.min(time.errorNs(), SIGNING_PAUSE_NS);
-    boolean signs = isNear || latestNs == sharedNs || maySignAhead(liftNs, nowNs);
-    if (signs && !isNear) {
-      nextSigningNs =
-          Math.max(nextSigningNs, nowNs - SIGNING_BURST * SIGNING_PAUSE_NS) + SIGNING_PAUSE_NS;
+    long tag = latestStamp();
+    if (!ownTimes || !isExact) {
+      raise(taggedNs, tag);
     }
-    long tag = signs ? Tags.sign(latestNs, incarnation) : latestNs;
-    raise(taggedNs, tag);
     return tag;
   }
 
   /**
-   * Coarse times repeat, here and in other sources, so the last one would prove too much. Once
-   * signing has lifted the source a little, its times are its own, and it signs no more for now.
-   */
-  private long tagOfOwnTimes() {
-    long lastNs = aheadNs.get();
-    if (isExact || lastNs == NONE) {
-      return lastNs;
-    }
-    boolean signs = taggedNs.get() == NONE || lastNs - statedNs.get() <= MOST_SIGNING_LIFT_NS;
-    return raise(taggedNs, signs ? Tags.sign(lastNs, incarnation) : lastNs);
-  }
-
-  private boolean maySignAhead(long liftNs, long nowNs) {
-    return nowNs >= nextSigningNs && liftNs <= Protocol.MAX_AHEAD_NS - SIGNING_PAUSE_NS;
-  }
-
-  /**
-   * Returns a tag that follows both a received one and every event so far. A tag can prove the
-   * order of only one source's events, so the received one is kept if this source's need no proof.
+   * Returns whether the clocks alone put every event so far before a received tag.
    *
    * @param activity the ring's, now
    */
-  public long tagAfter(long received, long activity) {
-    boolean quiet = activity == quietActivity && (received - lastEventNs) / 2 > time.errorNs();
-    return received > 0 && quiet ? received : Math.max(received, tag());
+  public boolean isQuietBefore(long received, long activity) {
+    return activity == quietActivity && (received - lastEventNs) / 2 > time.errorNs();
   }
 
   /** Takes the caller's word that its later events are later than this. */

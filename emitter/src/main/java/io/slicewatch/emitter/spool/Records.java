@@ -6,7 +6,7 @@ import io.slicewatch.wire.DropReason;
  * The format of a record in the ring.
  *
  * <pre>
- * length:4  shape:4  timeNs:8  causeNs:8  origin:8  body, padded to 8 bytes
+ * length:4  shape:4  timeNs:8  causeNs:8  origin:8  [giver:8]  body, padded to 8 bytes
  * </pre>
  *
  * <p>The length is 0 until a writer starts, negative while it writes, and positive once the record
@@ -46,6 +46,9 @@ public final class Records {
 
   /** In a shape of version 1: the sender has made the time final. */
   static final int V1_SEALED = 1 << 7;
+
+  /** In a shape from version 3 on: the giver of the event's tag comes before the body. */
+  public static final int HAS_GIVER = 1 << 7;
 
   /** In a shape: the sender found the event's time or tag to be in the future. */
   static final int FUTURE = 1 << 6;

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter.spool;
 
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
@@ -225,6 +226,19 @@ public final class RingReader {
       return buffer.getLong(at() + Records.CAUSE);
     }
 
+    /** Returns the giver of the event's tag, or {@link Tags#NOBODY}. */
+    public long tagGiver() {
+      long giver = Tags.NOBODY;
+      for (int i = 0; i < giverBytes(); i++) {
+        giver = giver << Byte.SIZE | Byte.toUnsignedInt(buffer.get(at() + headerBytes + i));
+      }
+      return giver;
+    }
+
+    private int giverBytes() {
+      return spool.hasOrigins() && (shape() & Records.HAS_GIVER) != 0 ? Long.BYTES : 0;
+    }
+
     /** Returns the time of a sealed record, or the start of its blind stretch. */
     public long beganNs() {
       return kind() == Records.BLIND ? causeNs() : timeNs();
@@ -259,12 +273,12 @@ public final class RingReader {
     }
 
     public int bodyLength() {
-      return length - headerBytes;
+      return length - headerBytes - giverBytes();
     }
 
     /** Copies the body, and returns the offset after it. */
     public int copyBody(byte[] target, int to) {
-      buffer.get(at() + headerBytes, target, to, bodyLength());
+      buffer.get(at() + headerBytes + giverBytes(), target, to, bodyLength());
       return to + bodyLength();
     }
 

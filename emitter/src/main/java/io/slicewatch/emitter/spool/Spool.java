@@ -38,7 +38,7 @@ public final class Spool {
    */
   static final int LEAST_CHUNKS = 2;
 
-  private static final int MAGIC = 0x53575302;
+  private static final int MAGIC = 0x53575303;
   private static final int V1_MAGIC = 0x53575301;
   private static final int CHECKSUM = 4;
   private static final int HEAD = 8;
@@ -113,7 +113,7 @@ public final class Spool {
   public static Spool open(SpoolMemory memory) {
     ByteBuffer in = memory.buffer().duplicate().order(ByteOrder.BIG_ENDIAN);
     int magic = in.capacity() < PAGE_BYTES ? 0 : Words.getInt(in, 0);
-    boolean readable = magic == MAGIC || magic == V1_MAGIC;
+    boolean readable = isReadable(magic);
     if (!readable && magic >>> 8 == MAGIC >>> 8) {
       throw new UnsupportedOperationException("a spool of version " + (magic & 0xFF));
     }
@@ -180,7 +180,7 @@ public final class Spool {
   public static boolean isOfAnotherCluster(byte[] start, String clusterId) {
     ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.nativeOrder());
     return start.length >= LANE + Long.BYTES
-        && (header.getInt(0) == MAGIC || header.getInt(0) == V1_MAGIC)
+        && isReadable(header.getInt(0))
         && Visits.of(header.getLong(LANE)).lane() != NO_LANE
         && header.getLong(CLUSTER) != fingerprint(clusterId);
   }
@@ -234,6 +234,10 @@ public final class Spool {
   /** Runs as slowly as cluster time may, against the monotonic clock. */
   private static long slowest(long monotonicNs) {
     return monotonicNs - Long.signum(monotonicNs) * Protocol.driftNs(monotonicNs);
+  }
+
+  private static boolean isReadable(int magic) {
+    return magic >= V1_MAGIC && magic <= MAGIC;
   }
 
   /** Returns whether records have origins and bounds, as they do from version 2 on. */

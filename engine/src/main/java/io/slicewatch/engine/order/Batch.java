@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  *           the widest early and late bounds
  * columns   times, types, flags, sources, sequence numbers, the rows' lengths, and
  *           {@link PackedBounds}, early and late
- * rows      [early and late bound (4 each)], [tag (8)], [original time (8)], [trace ID (16)], fields
+ * rows      [early and late bound (4 each)], [tag (16)], [original time (8)], [trace ID (16)], fields
  * notices   each a varint length and an encoded {@link GapNotice}
  * names     see {@link SourceNames}
  * padding   8 bytes
  * </pre>
  */
 final class Batch {
-  static final byte VERSION = 5;
+  static final byte VERSION = 6;
 
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;

@@ -32,6 +32,7 @@ final class BatchWriter {
   private long bounds;
   private boolean areBoundsOdd;
   private long tagNs;
+  private long tagGiver;
   private boolean isTagInherited;
   private int mostEarlyNs;
   private int mostLateNs;
@@ -44,7 +45,12 @@ final class BatchWriter {
       areBoundsOdd = !isPackable(earlyNs) || !isPackable(lateNs);
     }
     this.tagNs = tagNs;
+    tagGiver = Tags.NOBODY;
     isTagInherited = false;
+  }
+
+  void setTagGiver(long giver) {
+    tagGiver = giver;
   }
 
   /** See {@link Router#inheritTag}. */
@@ -81,6 +87,7 @@ final class BatchWriter {
     }
     if (tagNs != Tags.NONE) {
       rows.writeLong(tagNs);
+      rows.writeLong(tagGiver);
       kind |= isTagInherited ? Batch.TAGGED | Batch.INHERITED : Batch.TAGGED;
     }
     if ((flags & EventBlock.LATE) != 0) {

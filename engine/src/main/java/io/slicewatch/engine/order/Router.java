@@ -80,6 +80,11 @@ public final class Router {
     writer.inheritTag(tagNs);
   }
 
+  /** Says whose events their tag follows. Without this call it proves nothing. */
+  public void setTagGiver(long giver) {
+    writer.setTagGiver(giver);
+  }
+
   /**
    * Routes an event.
    *

@@ -124,7 +124,7 @@ final class Unpacked {
   void addTo(EventBlock block, int event) {
     int flagged = (int) flags[event];
     int tagAt = rowStart(event) + ((flagged & Batch.ODD_BOUNDS) != 0 ? Long.BYTES : 0);
-    int at = tagAt + ((flagged & Batch.TAGGED) != 0 ? Long.BYTES : 0);
+    int at = tagAt + ((flagged & Batch.TAGGED) != 0 ? 2 * Long.BYTES : 0);
     int traceAt = at + ((flagged & EventBlock.LATE) != 0 ? Long.BYTES : 0);
     int fieldsAt = traceAt + ((flagged & Batch.TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
     int added =
@@ -139,6 +139,9 @@ final class Unpacked {
     block.setTiming(added, earlyNs(event), lateNs(event), tagNs);
     if (flagged == 0) {
       return;
+    }
+    if ((flagged & Batch.TAGGED) != 0) {
+      block.setTagGiver(added, longAt(event, tagAt + Long.BYTES));
     }
     if ((flagged & Batch.INHERITED) != 0) {
       block.markTagInherited(added);

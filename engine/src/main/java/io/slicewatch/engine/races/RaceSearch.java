@@ -236,13 +236,7 @@ final class RaceSearch {
     int later = Math.max(event, other);
     return block.timeNs(later) > cutNs
         && block.latestNs(earlier) > block.earliestNs(later)
-        && !SliceEvent.isProved(
-            block.timeNs(earlier),
-            SliceEvent.hasSharedTime(
-                block.timeNs(earlier), block.tagNs(earlier), block.earliestNs(earlier)),
-            sources.incarnation(block.source(earlier)),
-            block.tagNs(later),
-            sources.incarnation(block.source(later)));
+        && !SliceEvent.isProved(sources, block, earlier, later);
   }
 
   /** Where events are missing, the true instance may be in another state than the row. */

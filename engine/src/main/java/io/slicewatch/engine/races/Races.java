@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * have lost the state from before the first.
  */
 public final class Races implements Lookahead, VerdictSink {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** A whole window of hand-offs fits in a turn, so that its rule stays with the others. */
   private static final int WORK_PER_STEP = 8;
@@ -501,7 +501,7 @@ public final class Races implements Lookahead, VerdictSink {
   /** Takes in what {@link #write} wrote, once for each snapshot that is being merged. */
   public void read(ByteReader in) {
     int format = in.readByte();
-    if (format != FORMAT && format != FIRST_FORMAT) {
+    if (format < FIRST_FORMAT || format > FORMAT) {
       throw new IllegalArgumentException("races are saved in the unknown format " + format);
     }
     Arrays.setAll(gradeUntilNs, grade -> Math.max(gradeUntilNs[grade], in.readLong()));

@@ -7,6 +7,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -26,8 +27,9 @@ record SliceEvent(
     Route route,
     long timeNs,
     Span span,
-    long tagNs,
+    Tag tag,
     long incarnation,
+    long nameInTags,
     boolean isLost,
     int levels,
     byte[] bytes,
@@ -39,13 +41,18 @@ record SliceEvent(
 
   static final int STORED = -1;
 
+  // Stored flags. Formats 1 and 2 have only the first.
+  private static final int LOST = 1;
+  private static final int HAS_GIVERS = 2;
+
   static SliceEvent of(Route route, Sources sources, EventBlock block, int event) {
     return new SliceEvent(
         route,
         block.timeNs(event),
         new Span(block.earliestNs(event), block.latestNs(event)),
-        block.tagNs(event),
+        new Tag(block.tagNs(event), block.tagGiver(event)),
         sources.incarnation(block.source(event)),
+        sources.nameInTags(block.source(event)),
         block.flags(event) != 0,
         route.rule().levels().length,
         block.bytes(event),
@@ -89,89 +96,34 @@ record SliceEvent(
   /** Whether the two alone show that. */
   boolean plainlyPrecedes(SliceEvent later) {
     return span.lastNs() <= later.span.firstNs()
-        || isProved(
-            timeNs,
-            hasSharedTime(timeNs, tagNs, span.firstNs()),
-            incarnation,
-            later.tagNs,
-            later.incarnation);
+        || sharesOrderWith(later)
+        || Tags.proves(later.tag.timeNs(), later.tag.giver(), timeNs, incarnation, nameInTags);
   }
 
-  /**
-   * Whether an event came before one that is later in the trace, whatever the clocks say. A tag
-   * that is merely later proves nothing, since it may come from a third source with a fast clock.
-   */
-  static boolean isProved(
-      long timeNs,
-      boolean hasSharedTime,
-      long incarnation,
-      long laterTagNs,
-      long laterIncarnation) {
-    return (incarnation == laterIncarnation && Sources.isOrdered(incarnation))
-        || (laterTagNs == timeNs && !hasSharedTime)
-        || (laterTagNs >= timeNs && Tags.isSignedBy(laterTagNs, incarnation));
-  }
-
-  /**
-   * Whether an inexact event has the time that its tag gives every event that it lifts. A tag with
-   * that time may come from any of them.
-   */
-  static boolean hasSharedTime(long timeNs, long tagNs, long earliestNs) {
-    return timeNs == tagNs + 1 && earliestNs < timeNs;
+  /** Whether a source or a tag shows that, for two events of a block. */
+  static boolean isProved(Sources sources, EventBlock block, int earlier, int later) {
+    long incarnation = sources.incarnation(block.source(earlier));
+    long name = sources.nameInTags(block.source(earlier));
+    return (incarnation == sources.incarnation(block.source(later)) && Sources.isOrdered(incarnation))
+        || Tags.proves(block.tagNs(later), block.tagGiver(later), block.timeNs(earlier), incarnation, name);
   }
 
   /** This event, for a child that has had it already but whose parents have not. */
   SliceEvent forLevels(int count) {
-    int fewer = Math.min(levels, count);
-    return new SliceEvent(
-        route,
-        timeNs,
-        span,
-        tagNs,
-        incarnation,
-        isLost,
-        fewer,
-        bytes,
-        offset,
-        place,
-        met,
-        isSpread,
-        causes);
+    return with(Math.min(levels, count), met, causes);
   }
 
   /** This event, meeting stored times with errors. See {@link StoredTimes}. */
   SliceEvent meeting(StoredErrors errors) {
-    return new SliceEvent(
-        route,
-        timeNs,
-        span,
-        tagNs,
-        incarnation,
-        isLost,
-        levels,
-        bytes,
-        offset,
-        place,
-        errors,
-        isSpread,
-        causes);
+    return with(levels, errors, causes);
   }
 
   SliceEvent after(Links.Causes known) {
-    return new SliceEvent(
-        route,
-        timeNs,
-        span,
-        tagNs,
-        incarnation,
-        isLost,
-        levels,
-        bytes,
-        offset,
-        place,
-        met,
-        isSpread,
-        known);
+    return with(levels, met, known);
+  }
+
+  private SliceEvent with(int newLevels, StoredErrors newMet, Links.Causes newCauses) {
+    return new SliceEvent(route, timeNs, span, tag, incarnation, nameInTags, isLost, newLevels, bytes, offset, place, newMet, isSpread, newCauses);
   }
 
   void write(ByteWriter out) {
@@ -181,9 +133,11 @@ record SliceEvent(
     out.writeLong(timeNs);
     out.writeVarint(timeNs - span.firstNs());
     out.writeVarint(span.lastNs() - timeNs);
-    out.writeVarint(tagNs);
+    out.writeVarint(tag.timeNs());
     out.writeLong(incarnation);
-    out.writeByte(isLost ? 1 : 0);
+    out.writeByte(HAS_GIVERS | (isLost ? LOST : 0));
+    out.writeLong(tag.giver());
+    out.writeLong(nameInTags);
     out.writeVarint(levels);
     out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
     met.write(out);
@@ -198,13 +152,18 @@ record SliceEvent(
     Route route = rule.routes().get(in.readCount());
     long timeNs = in.readLong();
     Span span = new Span(timeNs - in.readVarint(), timeNs + in.readVarint());
+    long tagNs = in.readVarint();
+    long incarnation = in.readLong();
+    int flags = in.readByte();
+    boolean hasGivers = (flags & HAS_GIVERS) != 0;
     return new SliceEvent(
         route,
         timeNs,
         span,
-        in.readVarint(),
-        in.readLong(),
-        in.readByte() != 0,
+        new Tag(tagNs, hasGivers ? in.readLong() : Tags.NOBODY),
+        incarnation,
+        hasGivers ? in.readLong() : Tags.NOBODY,
+        (flags & LOST) != 0,
         in.readCount(),
         in.readBytes(),
         0,

@@ -9,70 +9,79 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
+import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which tags prove that a lock came before an open that is within their bounds. */
 final class ProofsTest {
   private static final long TAG_NS = at(1000);
+  private static final Tag OF_GATEWAY = new Tag(TAG_NS - MS, Stamped.incarnationOf("gateway"));
 
   private final List<Stamped> events = new ArrayList<>();
 
   @Test
-  void theExactTimeOfAnEventThatNoTagLiftedDoes() {
-    emit(TAG_NS + 1, "guard", "lock", Tags.NONE);
-    emit(TAG_NS + 2, "visitor", "open", TAG_NS + 1);
+  void aTagOfItsSourceDoesThoughATagLiftedIt() {
+    Tag locked = emit(TAG_NS + 1, "guard", "lock", Tag.bare(TAG_NS));
+    emit(TAG_NS + 2, "visitor", "open", locked);
 
     assertThat(verdicts()).singleElement().matches(Verdict::isViolation);
   }
 
   @Test
-  void theTimeThatATagGivesAllWhomItLiftsDoesNot() {
-    emit(TAG_NS + 1, "guard", "lock", TAG_NS);
-    emit(TAG_NS + 2, "visitor", "open", TAG_NS + 1);
+  void itsTimeAloneDoesNot() {
+    emit(TAG_NS, "guard", "lock", Tag.NONE);
+    emit(TAG_NS + 1, "visitor", "open", Tag.bare(TAG_NS));
 
     assertThat(verdicts()).singleElement().matches(Verdict::suspect);
   }
 
-  @Test
-  void aSignedTagAfterSuchALiftDoes() {
-    emit(TAG_NS + 1, "guard", "lock", TAG_NS);
-    long signedNs = events.getLast().tag();
-    emit(signedNs + 1, "visitor", "open", signedNs);
+  @ParameterizedTest
+  @CsvSource({"0, guard, true", "0, relay, false", "1, guard, false"})
+  void itsTimeWithItsSourcesNameDoes(long laterNs, String name, boolean isProof) {
+    emit(TAG_NS, "guard", "lock", Tag.NONE);
+    emit(TAG_NS, "relay", "ping", Tag.NONE);
+    emit(TAG_NS + 2, "visitor", "open", Tags.parse((TAG_NS + laterNs) + "@" + name));
 
-    assertThat(verdicts()).singleElement().matches(Verdict::isViolation);
+    assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(isProof);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void aGuessedTagDoesOnlyIfItHasTheLocksTime(long laterNs, boolean isProof) {
+    long giver = Tags.oneEventOf(emit(TAG_NS, "guard", "lock", Tag.NONE).giver());
+    emit(TAG_NS + 2, "visitor", "open", new Tag(TAG_NS + laterNs, giver));
+
+    assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(isProof);
   }
 
   @Test
-  @KnownBug("V5")
   void aThirdSourceThatWasLiftedByAsMuchProvesNothing() {
-    emit(TAG_NS + 100, "guard", "lock", TAG_NS);
-    emit(TAG_NS + 100, "relay", "ping", TAG_NS);
-    emit(TAG_NS + 200, "visitor", "open", TAG_NS + 100);
+    emit(TAG_NS + 100, "guard", "lock", Tag.bare(TAG_NS));
+    Tag relayed = emit(TAG_NS + 100, "relay", "ping", Tag.bare(TAG_NS));
+    emit(TAG_NS + 200, "visitor", "open", relayed);
 
     assertThat(verdicts()).singleElement().matches(Verdict::suspect);
   }
 
   @Test
   void theTagOfASourcesEarlierEventDoes() {
-    emit(TAG_NS, "guard", "lock", Tags.NONE);
-    long signedNs = events.getLast().tag();
-    emit(signedNs + 1, "visitor", "open", signedNs);
-    emit(signedNs + 2, "visitor", "open", TAG_NS - MS);
+    emit(TAG_NS + 1, "visitor", "open", emit(TAG_NS, "guard", "lock", Tag.NONE));
+    emit(TAG_NS + 2, "visitor", "open", OF_GATEWAY);
 
     assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
   }
 
   @Test
   void soDoesAChainThroughAnotherSourcesReader() {
-    emit(TAG_NS, "guard", "lock", Tags.NONE);
+    Tag tag = emit(TAG_NS, "guard", "lock", Tag.NONE);
     for (int i = 0; i < 10; i++) {
-      long signedNs = events.getLast().tag();
-      emit(signedNs + 1, "visitor" + i, "open", signedNs);
+      tag = emit(tag.timeNs() + 1, "visitor" + i, "open", tag);
     }
 
     assertThat(verdicts()).hasSize(10).allMatch(Verdict::isViolation);
@@ -80,27 +89,25 @@ final class ProofsTest {
 
   @Test
   void aChainToAReaderProvesNothingOfOneBesideIt() {
-    emit(TAG_NS, "guard", "lock", Tags.NONE);
-    long signedNs = events.getLast().tag();
-    emit(signedNs + 1, "visitor", "open", signedNs);
-    emit(signedNs + 2, "stranger", "open", TAG_NS - MS);
+    emit(TAG_NS + 1, "visitor", "open", emit(TAG_NS, "guard", "lock", Tag.NONE));
+    emit(TAG_NS + 2, "stranger", "open", OF_GATEWAY);
 
     assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(true, false);
   }
 
   @Test
-  @KnownBug("N130")
-  void anUnsignedTagOfAnUntaggedReaderCoversWhatThatFollows() {
-    emit(TAG_NS, "guard", "lock", Tags.NONE);
-    emit(TAG_NS + 10, "guard", "open", Tags.NONE);
-    emit(TAG_NS + 20, "visitor", "open", TAG_NS + 10);
+  void theTagOfAnUntaggedReaderCoversWhatThatFollows() {
+    emit(TAG_NS, "guard", "lock", Tag.NONE);
+    emit(TAG_NS + 20, "visitor", "open", emit(TAG_NS + 10, "guard", "open", Tag.NONE));
 
     assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
   }
 
-  private void emit(long timeNs, String source, String type, long tagNs) {
+  /** Returns the tag that the source gives after the event. */
+  private Tag emit(long timeNs, String source, String type, Tag after) {
     TraceEvent event = TraceEvent.of(type, source, timeNs, Map.of("k", "k1"));
-    events.add(new Stamped(event, 5 * MS, 5 * MS, tagNs));
+    events.add(new Stamped(event, 5 * MS, 5 * MS, after));
+    return events.getLast().tag();
   }
 
   private List<Verdict> verdicts() {

@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -137,22 +137,22 @@ final class RacedTrace {
               };
       int delayNs = random.nextInt(20) == 0 ? random.nextInt(100 * MS) : 0;
       long ownNs = trueNs + random.nextLong(-usualErrorNs, usualErrorNs + delayNs);
-      long tagNs = random.nextInt(liftOneIn) == 0 ? trueNs + random.nextLong(900 * MS) : Tags.NONE;
+      Tag tag = random.nextInt(liftOneIn) == 0 ? Tag.bare(trueNs + random.nextLong(900 * MS)) : Tag.NONE;
       if (!stamped.isEmpty() && random.nextInt(6) == 0) {
         String cause = stamped.getLast().event().source();
-        tagNs = stamped.getLast().tag();
+        tag = stamped.getLast().tag();
         gaveTag.add(cause);
       }
       Stamped last = lastBySource.get(event.source());
       long floorNs =
-          last == null ? 0 : gaveTag.remove(event.source()) ? last.tag() + 1 : last.timeNs();
-      long timeNs = Math.max(Math.max(ownNs, tagNs + 1), floorNs);
+          last == null ? 0 : gaveTag.remove(event.source()) ? last.timeNs() + 1 : last.timeNs();
+      long timeNs = Math.max(Math.max(ownNs, tag.timeNs() + 1), floorNs);
       add(
           event,
           timeNs,
           (int) Math.min(999 * MS, usualErrorNs + delayNs + timeNs - ownNs),
           usualErrorNs,
-          tagNs);
+          tag);
     }
     return trueNs;
   }
@@ -189,27 +189,27 @@ final class RacedTrace {
     long ownNs = trueNs + random.nextLong(-lateNs, earlyNs + 1);
     Stamped last = lastBySource.get(event.source());
     List<Stamped> causes = List.copyOf(lastBySource.values());
-    long tagNs =
+    Tag tag =
         causes.isEmpty() || random.nextInt(3) > 0
-            ? Tags.NONE
+            ? Tag.NONE
             : causes.get(random.nextInt(causes.size())).tag();
-    long timeNs = Math.max(Math.max(ownNs, tagNs + 1), last == null ? 0 : last.tag() + 1);
+    long timeNs = Math.max(Math.max(ownNs, tag.timeNs() + 1), last == null ? 0 : last.timeNs() + 1);
     long liftedEarlyNs = earlyNs + timeNs - ownNs;
     add(
         event,
         timeNs,
         (int) Math.min(liftedEarlyNs, Math.max(0, timeNs - trueNs) + mostErrorNs / 8),
         lateNs,
-        tagNs);
+        tag);
   }
 
-  private void add(TraceEvent event, long timeNs, int earlyNs, int lateNs, long tagNs) {
+  private void add(TraceEvent event, long timeNs, int earlyNs, int lateNs, Tag tag) {
     stamped.add(
         new Stamped(
             TraceEvent.of(event.type(), event.source(), timeNs, event.fields()),
             earlyNs,
             lateNs,
-            tagNs));
+            tag));
     lastBySource.put(event.source(), stamped.getLast());
   }
 

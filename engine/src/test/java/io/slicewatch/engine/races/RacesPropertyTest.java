@@ -10,7 +10,7 @@ import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,17 +57,17 @@ final class RacesPropertyTest {
       long ownNs = event.timeNs() + given.random.nextLong(-lateNs, earlyNs + 1);
       Stamped last = lastBySource.get(event.source());
       List<Stamped> causes = List.copyOf(new TreeMap<>(lastBySource).values());
-      long tagNs =
+      Tag tag =
           causes.isEmpty() || given.random.nextInt(3) > 0
-              ? Tags.NONE
+              ? Tag.NONE
               : causes.get(given.random.nextInt(causes.size())).tag();
-      long timeNs = Math.max(Math.max(ownNs, tagNs + 1), last == null ? 0 : last.tag() + 1);
+      long timeNs = Math.max(Math.max(ownNs, tag.timeNs() + 1), last == null ? 0 : last.timeNs() + 1);
       int liftNs = (int) (timeNs - ownNs);
       return new Stamped(
           TraceEvent.of(event.type(), event.source(), timeNs, event.fields()),
           (int) Math.min(earlyNs + liftNs, Math.max(0, timeNs - event.timeNs()) + mostErrorNs / 8),
           lateNs,
-          tagNs);
+          tag);
     }
 
     RacingShards shards(int entryEvents) {

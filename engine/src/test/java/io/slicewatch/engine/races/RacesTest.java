@@ -8,7 +8,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +37,13 @@ final class RacesTest {
   private long keptBindings;
 
   private Stamped emit(long micros, String source, String type, Map<String, Object> fields) {
-    return emit(micros, source, type, fields, Tags.NONE);
+    return emit(micros, source, type, fields, Tag.NONE);
   }
 
   private Stamped emit(
-      long micros, String source, String type, Map<String, Object> fields, long tagNs) {
+      long micros, String source, String type, Map<String, Object> fields, Tag tag) {
     long timeNs = RandomCase.START_NS + micros * 1000;
-    events.add(new Stamped(TraceEvent.of(type, source, timeNs, fields), ERROR_NS, ERROR_NS, tagNs));
+    events.add(new Stamped(TraceEvent.of(type, source, timeNs, fields), ERROR_NS, ERROR_NS, tag));
     return events.getLast();
   }
 
@@ -204,7 +204,7 @@ final class RacesTest {
   private void lifted(long micros, int liftMicros, String type) {
     TraceEvent event =
         TraceEvent.of(type, "auth", RandomCase.START_NS + micros * 1000, holdOf("h"));
-    events.add(new Stamped(event, liftMicros * 1000, ERROR_NS, Tags.NONE));
+    events.add(new Stamped(event, liftMicros * 1000, ERROR_NS, Tag.NONE));
   }
 
   @Test
@@ -249,7 +249,7 @@ final class RacesTest {
   @Test
   void aLaterTagFromAThirdSourceProvesNothing() {
     emit(0, "ops", "close", Map.of("account", "a"));
-    long unrelated = Tags.sign(RandomCase.START_NS + 100_000, "gateway".hashCode());
+    Tag unrelated = new Tag(RandomCase.START_NS + 100_000, "gateway".hashCode());
     emit(300, "auth", "hold", holdOf("h"), unrelated);
     emit(SECOND, "pay", "release", holdOf("h"));
 
@@ -258,10 +258,10 @@ final class RacesTest {
 
   @Test
   void aLongTaggedExchangeStaysConclusive() {
-    long tagNs = Tags.NONE;
+    Tag tag = Tag.NONE;
     for (int i = 0; i <= 40; i++) {
       String type = i % 2 == 0 || i == 39 ? "ping" : "pong";
-      tagNs = emit(150L * i, "s" + i % 3, type, Map.of("id", "x"), tagNs).tag();
+      tag = emit(150L * i, "s" + i % 3, type, Map.of("id", "x"), tag).tag();
     }
 
     assertThat(
@@ -292,13 +292,13 @@ final class RacesTest {
   void eitherOfTwoLikeEventsMayHaveStartedTheTimer() {
     hold(0, "auth", "h");
     TraceEvent again = TraceEvent.of("hold", "slow", RandomCase.START_NS + 1000, holdOf("h"));
-    events.add(new Stamped(again, 0, 500 * ERROR_NS, Tags.NONE));
+    events.add(new Stamped(again, 0, 500 * ERROR_NS, Tag.NONE));
     emit(30 * SECOND + 100_000, "pay", "capture", holdOf("h"));
     emit(60 * SECOND, "web", "login", Map.of("user", "u"));
     TraceEvent lifted =
         TraceEvent.of(
             "login", "slow", RandomCase.START_NS + 60_200L * ERROR_NS, Map.of("user", "u"));
-    events.add(new Stamped(lifted, 700 * ERROR_NS, 0, Tags.NONE));
+    events.add(new Stamped(lifted, 700 * ERROR_NS, 0, Tag.NONE));
     emit(69 * SECOND + 800_000, "api", "use", Map.of("user", "u"));
 
     assertThat(
@@ -451,7 +451,7 @@ final class RacesTest {
   void aSlidingWindowAllowsForTheErrorOfItsOldestEvent() {
     Map<String, Object> fields = Map.of("account", "a", "amount", 1L);
     TraceEvent lifted = TraceEvent.of("spend", "slow", RandomCase.START_NS, fields);
-    events.add(new Stamped(lifted, 800 * ERROR_NS, 0, Tags.NONE));
+    events.add(new Stamped(lifted, 800 * ERROR_NS, 0, Tag.NONE));
     spend(3 * SECOND, "a", 1);
     spend(4 * SECOND + 500_000, "b", 1);
 
@@ -468,7 +468,7 @@ final class RacesTest {
     emit(SECOND + 100_000, "risk", "close", Map.of("account", "a"));
     TraceEvent lifted =
         TraceEvent.of("hold", "auth", RandomCase.START_NS + 1_600_000_000, holdOf("h"));
-    events.add(new Stamped(lifted, 601 * ERROR_NS, 0, Tags.NONE));
+    events.add(new Stamped(lifted, 601 * ERROR_NS, 0, Tag.NONE));
     emit(2 * SECOND, "pay", "release", holdOf("h"));
 
     assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: new hold on a closed account");

@@ -282,6 +282,7 @@ final class RacingShards {
     private void route(int sequence) {
       Stamped stamped = events.get(sequence);
       router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
+      router.setTagGiver(stamped.after().giver());
       long ownNs = refusedNs.getOrDefault(stamped, 0L);
       int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? EventBlock.LOST : EventBlock.LATE;
       for (EventType type : program.typesNamed(stamped.event().type())) {

@@ -7,7 +7,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,15 +23,15 @@ final class SmallRacesTest {
 
   private final List<Stamped> events = new ArrayList<>();
 
-  private Stamped emit(long micros, String source, String type, long amount, long tagNs) {
+  private Stamped emit(long micros, String source, String type, long amount, Tag tag) {
     long timeNs = RandomCase.START_NS + micros * 1000;
     TraceEvent event = TraceEvent.of(type, source, timeNs, Map.of("a", "k", "n", amount));
-    events.add(new Stamped(event, ERROR_NS, ERROR_NS, tagNs));
+    events.add(new Stamped(event, ERROR_NS, ERROR_NS, tag));
     return events.getLast();
   }
 
   private Stamped emit(long micros, String source, String type, long amount) {
-    return emit(micros, source, type, amount, Tags.NONE);
+    return emit(micros, source, type, amount, Tag.NONE);
   }
 
   private List<String> check(String rule) {
@@ -49,7 +49,7 @@ final class SmallRacesTest {
   void aTimeoutStandsWhicheverOfTwoEventsStartedItsTimer() {
     emit(0, "one", "y", 0);
     emit(300, "one", "y", 0, emit(100, "other", "x", 0).tag());
-    events.replaceAll(each -> new Stamped(each.event(), 300 * ERROR_NS, 0, each.tagNs()));
+    events.replaceAll(each -> new Stamped(each.event(), 300 * ERROR_NS, 0, each.after()));
 
     assertThat(
             check(
@@ -165,7 +165,7 @@ final class SmallRacesTest {
     emit(5 * SECOND + 100_000, "one", "z", 0);
     assertThat(check(rule)).containsExactly("violation: late");
 
-    events.set(0, new Stamped(opening.event(), 0, 300 * ERROR_NS, Tags.NONE));
+    events.set(0, new Stamped(opening.event(), 0, 300 * ERROR_NS, Tag.NONE));
     assertThat(check(rule)).containsExactly("suspect: late");
   }
 

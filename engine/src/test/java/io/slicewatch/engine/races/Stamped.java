@@ -2,12 +2,21 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Sources;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Tag;
 
 /** An event with its effective time, which may be {@code earlyNs} late or {@code lateNs} early. */
-record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
+record Stamped(TraceEvent event, int earlyNs, int lateNs, Tag after) {
   /** The source that stands for many senders. */
   static final String MANY = "many";
+
+  /** An event with no tag, or one that is only a time. */
+  Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
+    this(event, earlyNs, lateNs, Tag.bare(tagNs));
+  }
+
+  long tagNs() {
+    return after.timeNs();
+  }
 
   long timeNs() {
     return event.timeNs();
@@ -24,8 +33,7 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
   /** Whether its source or its tag puts an event that is later in the trace after this one. */
   boolean isProvedBefore(Stamped later) {
     return incarnation() == later.incarnation()
-        || later.tagNs == timeNs()
-        || (later.tagNs > timeNs() && Tags.isSignedBy(later.tagNs, incarnation()));
+        || (later.tagNs() >= timeNs() && later.after.giver() == incarnation());
   }
 
   long incarnation() {
@@ -33,12 +41,13 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
   }
 
   static long incarnationOf(String source) {
-    return source.equals(MANY) ? Sources.unordered(source.hashCode()) : source.hashCode();
+    long hash = source.isEmpty() ? 1 : source.hashCode();
+    return source.equals(MANY) ? Sources.unordered(hash) : hash;
   }
 
   /** A tag that this event's source hands out after it. */
-  long tag() {
-    return Tags.sign(timeNs(), incarnation());
+  Tag tag() {
+    return new Tag(timeNs(), incarnation());
   }
 
   @Override
@@ -51,6 +60,6 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
             event.source(),
             event.type(),
             event.fields(),
-            tagNs);
+            tagNs());
   }
 }

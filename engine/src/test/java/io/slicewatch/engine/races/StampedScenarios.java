@@ -48,7 +48,7 @@ abstract class StampedScenarios {
   /** Says that the last event may be so much earlier than its time, as after a tag's lift. */
   void lifted(int byMs) {
     Stamped last = events.removeLast();
-    events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.tagNs()));
+    events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.after()));
   }
 
   /** Has the last event dropped. */

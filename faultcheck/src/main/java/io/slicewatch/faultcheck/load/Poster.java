@@ -2,6 +2,7 @@ package io.slicewatch.faultcheck.load;
 
 import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.faultcheck.history.Span;
 import io.slicewatch.faultcheck.history.Times;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class Poster {
         Source source = runners.get(n - 1);
         tag = source.emit(source.event(Types.TICK).set("counter", key).set("n", n), tag).latestNs();
       }
-      tag = post(List.of(tick(key, 3, ",\"after\":\"" + Times.format(tag) + "\"")));
+      tag = post(List.of(tick(key, 3, ",\"after\":\"" + CausalTag.format(tag) + "\"")));
       Source last = runners.getLast();
       run.sent("probe", key, 3, last.emit(last.event(Types.PROBE).set("counter", key), tag));
       Thread.sleep(100);

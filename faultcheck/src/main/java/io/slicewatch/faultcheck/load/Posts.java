@@ -1,7 +1,7 @@
 package io.slicewatch.faultcheck.load;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Times;
 import java.util.List;
 
 /** One source's requests, which are safe to repeat. Every try goes into the history. */
@@ -44,7 +44,7 @@ final class Posts {
       answer = insist(path + parameters, lines, true);
     }
     sequence += lines.size();
-    return Times.parse(answer.json().path("tag").asString());
+    return CausalTag.parse(answer.json().path("tag").asString());
   }
 
   private Api.Answer insist(String path, List<String> lines, boolean again)

@@ -20,6 +20,7 @@ import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +50,7 @@ final class EventRoutes {
       int lost,
       @Nullable List<Refusal> refused,
       @Nullable Long nextSequence,
+      @Nullable String time,
       @Nullable String tag) {}
 
   /** One try at a request, by the declarations that the node has. */
@@ -117,7 +119,7 @@ final class EventRoutes {
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null) {
-      return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
+      return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null, null));
     }
     Message reply =
         passOn(call, options, rules, submission(call, options, events, rules.change(), again));
@@ -232,7 +234,7 @@ final class EventRoutes {
                   + " Go on with a new incarnation, or a new Idempotency-Key");
       case KEY_REUSED -> {
         String error = "this Idempotency-Key was used for another body, so nothing was taken";
-        yield Answer.json(422, new Outcome(error, 0, 0, 0, 0, null, null, null));
+        yield Answer.json(422, new Outcome(error, 0, 0, 0, 0, null, null, null, null));
       }
     };
   }
@@ -264,7 +266,8 @@ final class EventRoutes {
             events.lost(),
             refused.isEmpty() ? null : refused,
             nextSequence,
-            Words.time(taken.tagNs())));
+            Words.time(taken.tag().timeNs()),
+ Tags.format(taken.tag())));
   }
 
   private static void declareTypes(

@@ -64,7 +64,8 @@ final class PostedEvents implements PostLines {
               known && events.isLost(i),
               known ? events.traceOffset(i) : -1,
               known ? events.offset(i) : 0,
-              known ? events.length(i) : 0);
+              known ? events.length(i) : 0,
+ events.tagGiver(i));
       linesBySource
           .computeIfAbsent(source != null ? source : own, _ -> new ArrayList<>())
           .add(line);

@@ -148,7 +148,7 @@ final class RelayedEvents {
                 events.isLost(event),
                 events.traceOffset(event),
                 events.offset(event),
-                events.length(event)));
+                events.length(event), events.tagGiver(event)));
     return timeNs;
   }
 

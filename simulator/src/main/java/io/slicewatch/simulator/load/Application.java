@@ -14,6 +14,9 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import io.slicewatch.emitter.CausalTag;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -135,27 +138,36 @@ public final class Application {
     return emitter.tag();
   }
 
+  /** A tag that, unlike {@link #tag}, owes nothing to other simulations in this process. */
+  public Tag wholeTag() {
+    return Tags.parse(emitter.tagAsText());
+  }
+
   public void emit(String type, Map<String, Object> fields) {
-    emit(type, fields, 0);
+    emit(type, fields, Tag.NONE);
   }
 
   /** Emits an event after a causal tag, or after none if that is 0. */
   public void emit(String type, Map<String, Object> fields, long tag) {
+    emit(type, fields, Tags.parse(CausalTag.format(tag)));
+  }
+
+  public void emit(String type, Map<String, Object> fields, Tag tag) {
     if (event(type, fields, tag).emit() != EmitStatus.BUFFERED) {
       dropped++;
     }
   }
 
   /** Has the emitter treat an event as one that found its buffer full. */
-  void emitAsLost(String type, Map<String, Object> fields, long tag) {
+  void emitAsLost(String type, Map<String, Object> fields, Tag tag) {
     var _ = event(type, fields, tag).emitAsLost();
     dropped++;
   }
 
-  private Event event(String type, Map<String, Object> fields, long tag) {
+  private Event event(String type, Map<String, Object> fields, Tag tag) {
     EventType declared = Objects.requireNonNull(types.get(type), type);
     byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
-    Event event = emitter.event(declared).values(values, 0, values.length).after(tag);
+    Event event = emitter.event(declared).values(values, 0, values.length).after(Tags.format(tag));
     return lag == null ? event : event.at(ownTimeNs(lag));
   }
 

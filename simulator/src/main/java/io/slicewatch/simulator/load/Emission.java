@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import io.slicewatch.wire.Tags;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,12 @@ public record Emission(
    * @param isProof false if its source had yet to learn the time, so that the tag is a guess
    * @param aheadNs how far a made-up tag is ahead of the cluster's time
    */
-  public record Tag(long timeNs, @Nullable Emission cause, boolean isProof, long aheadNs) {
-    public static final Tag NONE = new Tag(0, null, false, 0);
+  public record Tag(long timeNs, long giver, @Nullable Emission cause, boolean isProof, long aheadNs) {
+    public static final Tag NONE = new Tag(Tags.NONE, Tags.NOBODY, null, false, 0);
+
+    io.slicewatch.wire.Tag asSent() {
+      return new io.slicewatch.wire.Tag(timeNs, giver);
+    }
 
     @Override
     public String toString() {

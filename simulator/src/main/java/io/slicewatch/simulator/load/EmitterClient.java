@@ -7,6 +7,7 @@ import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import io.slicewatch.wire.Tag;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +96,9 @@ public final class EmitterClient implements Client {
     int droppedBefore = application.dropped();
     if (dropsDue > 0) {
       dropsDue--;
-      application.emitAsLost(type, fields, tag.timeNs());
+      application.emitAsLost(type, fields, tag.asSent());
     } else {
-      application.emit(type, fields, tag.timeNs());
+      application.emit(type, fields, tag.asSent());
     }
     if (application.dropped() == droppedBefore) {
       kept.add(emission);
@@ -114,7 +115,8 @@ public final class EmitterClient implements Client {
 
   @Override
   public Emission.Tag tag() {
-    return new Emission.Tag(application.tag(), lastOfSource(), !newcomer, 0);
+    Tag tag = application.wholeTag();
+    return new Emission.Tag(tag.timeNs(), tag.giver(), lastOfSource(), !newcomer, 0);
   }
 
   @Override

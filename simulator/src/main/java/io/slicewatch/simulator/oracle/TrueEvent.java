@@ -10,15 +10,13 @@ import io.slicewatch.simulator.load.Emission;
  * @param earliestNs the least that its bounds may allow, on that scale
  * @param latestNs the most that they may allow
  * @param stampNs its effective time in the cluster, or {@link #NOT_ACCEPTED}
- * @param causeStampNs the effective time of its tag's cause, if that was accepted
  */
 record TrueEvent(
     Emission emission,
     long timeNs,
     long earliestNs,
     long latestNs,
-    long stampNs,
-    long causeStampNs) {
+    long stampNs) {
   static final long NOT_ACCEPTED = Long.MIN_VALUE;
 
   boolean isAccepted() {
@@ -38,16 +36,14 @@ record TrueEvent(
     return latestNs <= later.earliestNs || hasSourceOf(later.emission);
   }
 
-  /** A tag that is merely its cause's time names no source, so it covers no earlier event. */
+  /** A tag covers its cause, and the earlier events of that one's source. */
   boolean isCoveredByTagOf(TrueEvent later) {
     Emission.Tag tag = later.emission.tag();
     Emission cause = tag.cause();
     return cause != null
         && tag.isProof()
         && hasSourceOf(cause)
-        && (tag.timeNs() > later.causeStampNs
-            ? cause.serial() >= emission.serial()
-            : cause.serial() == emission.serial() && tag.timeNs() == stampNs);
+        && cause.serial() >= emission.serial();
   }
 
   private boolean hasSourceOf(Emission other) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * format.
  */
 final class TrueTrace {
-  /** Signing rounds a tag up by less than this, and so may lift the signer's later events. */
-  private static final long SIGNING_NS = 200_000;
+  /** The tags that a source has given may have lifted a lost event by up to this much. */
+  private static final long OWN_TAGS_LIFT_NS = 200_000;
 
   /** The contract makes a gap of an event whose bound is over this. */
   private static final long MOST_ERROR_NS = 1_000_000_000;
@@ -117,8 +117,7 @@ final class TrueTrace {
         atNs,
         atNs - reachNs,
         latestNs,
-        stampsNs[emission.serial()],
-        causeStampNs(emission));
+        stampsNs[emission.serial()]);
   }
 
   /**
@@ -132,17 +131,11 @@ final class TrueTrace {
     if (stampNs == TrueEvent.NOT_ACCEPTED) {
       timeNs = Math.max(emission.readingNs(), emission.tag().timeNs() + 1);
       timeNs = Math.max(timeNs, previous == null ? 0 : previous.timeNs());
-      errorNs += SIGNING_NS;
+      errorNs += OWN_TAGS_LIFT_NS;
     }
     long earliestNs = Math.min(emission.readingNs(), timeNs) - errorNs;
     return new TrueEvent(
-        emission, timeNs, earliestNs, timeNs + errorNs, stampNs, causeStampNs(emission));
-  }
-
-  private long causeStampNs(Emission emission) {
-    Emission cause = emission.tag().cause();
-    boolean isKnown = cause != null && stampsNs[cause.serial()] != TrueEvent.NOT_ACCEPTED;
-    return cause != null && isKnown ? stampsNs[cause.serial()] : Long.MAX_VALUE;
+        emission, timeNs, earliestNs, timeNs + errorNs, stampNs);
   }
 
   private void keepLostEventsInTheirSourcesOrder() {
@@ -159,8 +152,7 @@ final class TrueTrace {
                 timeNs,
                 earliestNs,
                 event.latestNs(),
-                event.stampNs(),
-                event.causeStampNs()));
+                event.stampNs()));
       }
     }
   }

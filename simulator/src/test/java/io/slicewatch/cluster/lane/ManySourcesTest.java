@@ -40,7 +40,7 @@ class ManySourcesTest {
     assertThat(rig.transcript.stream().filter("once"::equals).count()).isEqualTo(1000);
     Post.Taken retry = (Post.Taken) rig.answers().getLast();
     assertThat(retry.repeated()).isEqualTo(1000);
-    assertThat(retry.tagNs()).isEqualTo(((Post.Taken) rig.answers().getFirst()).tagNs());
+    assertThat(retry.tag()).isEqualTo(((Post.Taken) rig.answers().getFirst()).tag());
   }
 
   @Test

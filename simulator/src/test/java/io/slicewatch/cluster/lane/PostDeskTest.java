@@ -13,6 +13,7 @@ import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import io.slicewatch.wire.Tag;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class PostDeskTest {
 
   @Test
   void backpressureOnOneCopyIsNotPassedOnWhileAnotherMayBeTaken() {
-    Post.Taken taken = new Post.Taken(0, false, Map.of(), 1, 0);
+    Post.Taken taken = new Post.Taken(0, false, Map.of(), Tag.bare(1), 0);
 
     answer(BUSY);
     answer(taken);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import io.slicewatch.wire.SourceInfo;
-import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,7 +128,7 @@ class RetriesTest {
     Post.Taken taken = (Post.Taken) answerTo(tick("two", "b", 0));
 
     assertThat(rig.incarnations).hasSize(2).doesNotHaveDuplicates();
-    assertThat(Tags.isSignedBy(taken.tagNs(), rig.incarnations.getLast())).isTrue();
+    assertThat(taken.tag().giver()).isEqualTo(rig.incarnations.getLast());
   }
 
   private void crowd(int sources) {
