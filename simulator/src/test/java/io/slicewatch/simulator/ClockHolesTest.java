@@ -380,7 +380,7 @@ class ClockHolesTest {
     Application visitor = connect("open");
     long ahead = world.trueTimeNs() + 500 * MS;
     web.emit("ping", Map.of("id", "w"), ahead - MS);
-    var _ = web.tag(); // A source that is this far ahead signs only one tag in 10 ms.
+    var _ = web.tag();
     web.emit("ping", Map.of("id", "x"), ahead);
     visitor.emit("open", Map.of("id", "k"), web.tag());
     run(100);
