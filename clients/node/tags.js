@@ -5,6 +5,7 @@
 const NONE = Object.freeze({ timeNs: 0n, giver: 0n });
 const RFC_3339 = /^([\d-]{10})[T ]([\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)$/i;
 
+const latest = (...times) => times.reduce((a, b) => (a > b ? a : b));
 const hex = (value, digits) => value.toString(16).padStart(digits, '0');
 
 /** Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage. */
@@ -44,4 +45,4 @@ function parseTime(text) {
   return ms > 0 ? BigInt(ms) * 1000000n + BigInt(fraction.padEnd(9, '0')) : 0n;
 }
 
-module.exports = { NONE, toText, parse };
+module.exports = { NONE, latest, toText, parse };
