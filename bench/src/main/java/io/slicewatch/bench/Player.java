@@ -111,10 +111,12 @@ final class Player {
     }
     boolean ending = slotsLeft < open.size() + script.stepsLeft() + 2;
     if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
-      long tag = open.heldAtNs == CausalTag.NONE ? CausalTag.parse(tagByHold.remove(open.hold)) : open.heldAtNs;
+      long tag =
+          open.heldAtNs == CausalTag.NONE
+              ? CausalTag.parse(tagByHold.remove(open.hold))
+              : open.heldAtNs;
       if (random.nextDouble() < CAPTURED_SHARE) {
-        payments.capture(
-            open.team, open.account, open.hold, Payments.amountOf(open.hold), tag);
+        payments.capture(open.team, open.account, open.hold, Payments.amountOf(open.hold), tag);
       } else {
         payments.release(open.team, open.account, open.hold, tag);
       }
@@ -128,12 +130,7 @@ final class Player {
         tagByHold.put(hold, CausalTag.format(timeNs));
         timeNs = CausalTag.NONE;
       }
-      open.add(
-          slotNs + openForNs,
-          hold,
-          timeNs,
-          account,
-          team);
+      open.add(slotNs + openForNs, hold, timeNs, account, team);
     }
   }
 }

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * Lets one {@code long} stand for a tag's time and its giver, so that a tag takes no allocation.
  *
- * <p>That <em>number</em> is the tag's time and a few nanoseconds, so it is always right as a time. It is
- * never a whole microsecond, which a caller may have worked out for itself. A number that is not
- * found, or no longer, is a tag with no giver.
+ * <p>That <em>number</em> is the tag's time and a few nanoseconds, so it is always right as a time.
+ * It is never a whole microsecond, which a caller may have worked out for itself. A number that is
+ * not found, or no longer, is a tag with no giver.
  *
  * <p>Each number has one slot, in a line of eight that is filled in turn. So a new tag takes the
  * place of its line's oldest. Any thread may call, and none waits.
@@ -58,7 +58,9 @@ final class RecentTags {
     while (true) {
       for (long number = first; number < first + LINE; number++) {
         int slot = slotOf(number);
-        if (numbers.get(slot) == number && tags.get(2 * slot) == timeNs && tags.get(2 * slot + 1) == giver) {
+        if (numbers.get(slot) == number
+            && tags.get(2 * slot) == timeNs
+            && tags.get(2 * slot + 1) == giver) {
           return number;
         }
       }

@@ -169,7 +169,8 @@ final class Recorder {
     }
     Ring.Outcome outcome =
         ring.hasRoom()
-            ? ring.append(shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to())
+            ? ring.append(
+                shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to())
             : ring.appendOverflow(
                 shape, stamp, origin, event.cause.timeNs, values.bytes(), from, values.to());
     if (outcome == Ring.Outcome.CLOSED) {

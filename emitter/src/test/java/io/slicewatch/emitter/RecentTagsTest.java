@@ -18,7 +18,8 @@ final class RecentTagsTest {
 
   @Test
   void tagsOfOneTimeKeepTheirOwnGivers() {
-    long[] numbers = LongStream.rangeClosed(1, 200).map(giver -> recent.remember(T, giver)).toArray();
+    long[] numbers =
+        LongStream.rangeClosed(1, 200).map(giver -> recent.remember(T, giver)).toArray();
 
     for (int i = 0; i < numbers.length; i++) {
       assertThat(find(numbers[i])).isEqualTo(new Tag(T, i + 1L));
@@ -53,7 +54,8 @@ final class RecentTagsTest {
   @Test
   void noThreadGetsAnothersGiver() {
     LongStream.rangeClosed(1, 4)
-        .mapToObj(giver -> CompletableFuture.runAsync(() -> take(giver), task -> new Thread(task).start()))
+        .mapToObj(giver ->
+            CompletableFuture.runAsync(() -> take(giver), task -> new Thread(task).start()))
         .toList()
         .forEach(CompletableFuture::join);
   }

@@ -70,7 +70,8 @@ class TimeTest {
 
     assertThat(times()).containsExactly(received + 1, received + 2);
     long giver = Tags.oneEventOf(host.lane.only().info.incarnation());
-    assertThat(List.of(first, second)).containsExactly(new Tag(received + 1, giver), new Tag(received + 2, giver));
+    assertThat(List.of(first, second))
+        .containsExactly(new Tag(received + 1, giver), new Tag(received + 2, giver));
   }
 
   @Test
@@ -252,7 +253,9 @@ class TimeTest {
     }
     host.run(1500);
     assertThat(host.lane.sources().get(1).records).hasSize(20);
-    assertThat(tags).extracting(Tag::giver).containsOnly(host.lane.sources().get(0).info.incarnation());
+    assertThat(tags)
+        .extracting(Tag::giver)
+        .containsOnly(host.lane.sources().get(0).info.incarnation());
   }
 
   @ParameterizedTest
@@ -308,8 +311,7 @@ class TimeTest {
     }
     List<Long> times = times();
     for (int i = 0; i < tags.size(); i++) {
-      assertThat(tags.get(i))
-          .isEqualTo(new Tag(times.get(i), host.lane.only().info.incarnation()));
+      assertThat(tags.get(i)).isEqualTo(new Tag(times.get(i), host.lane.only().info.incarnation()));
     }
   }
 

@@ -27,7 +27,8 @@ public final class Sources {
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private record Entry(int id, long hash, long incarnation, byte[] utf8, String name, long nameInTags) {}
+  private record Entry(
+      int id, long hash, long incarnation, byte[] utf8, String name, long nameInTags) {}
 
   private volatile @Nullable Entry[] slots = new Entry[16];
   private volatile Entry[] byId = new Entry[8];
@@ -146,7 +147,13 @@ public final class Sources {
     }
     byte[] utf8 = Arrays.copyOfRange(name, offset, offset + length);
     Entry entry =
-        new Entry(size, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8), Tags.named(utf8, 0, length));
+        new Entry(
+            size,
+            hash,
+            incarnation,
+            utf8,
+            new String(utf8, StandardCharsets.UTF_8),
+            Tags.named(utf8, 0, length));
     SLOT.setRelease(byId, entry.id, entry);
     place(slots, entry);
     nameBytes.addAndGet(length);

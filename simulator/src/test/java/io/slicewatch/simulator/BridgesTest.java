@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.slicewatch.emitter.CausalTag;
 
 /** Emitters with their own times, whose events' true order keeps the rule. */
 class BridgesTest {
@@ -88,7 +88,13 @@ class BridgesTest {
 
   /** All three events have one millisecond. Only the tag tells which of two the open followed. */
   @ParameterizedTest
-  @CsvSource({"time, false", "web's, false", "named web, false", "guard's, true", "named guard, true"})
+  @CsvSource({
+    "time, false",
+    "web's, false",
+    "named web, false",
+    "guard's, true",
+    "named guard, true"
+  })
   void amongCoarseTimesOnlyATagOfTheLocksSourceProvesItsOrder(String form, boolean isProof) {
     Emitter web = connect(PING, 50);
     Emitter guard = connect(LOCK, 50);

@@ -109,7 +109,14 @@ class SavedFilesTest {
     String hex = Tags.format(Tag.bare(tagNs));
     String line = "{\"event\":\"ping\",\"time\":1799056800,\"id\":1,\"after\":%s}";
 
-    for (String tag : List.of(hex, Tags.format(new Tag(tagNs, -7)), tagNs + "@auth", "2027-01-04T10:00:05.000000007Z@a@b", "2027-01-04T10:00:05.000000007Z", Long.toString(tagNs))) {
+    for (String tag :
+        List.of(
+            hex,
+            Tags.format(new Tag(tagNs, -7)),
+            tagNs + "@auth",
+            "2027-01-04T10:00:05.000000007Z@a@b",
+            "2027-01-04T10:00:05.000000007Z",
+            Long.toString(tagNs))) {
       assertThat(read(line.formatted('"' + tag + '"')).events())
           .containsExactly(" 2027-01-04T10:00:05.000000008Z ping(1)");
     }

@@ -127,7 +127,14 @@ public final class BlockWriter {
         tagNs > 0 && tagAgeNs > 0 && tagAgeNs <= Protocol.MAX_ERROR_NS + earlyNs + liftNs;
     int end =
         writeTiming(
-            target, offset, boundChanged, earlyNs, lateNs, liftNs, tagMatters ? tagAgeNs : 0, tagMatters ? tagGiver : Tags.NOBODY);
+            target,
+            offset,
+            boundChanged,
+            earlyNs,
+            lateNs,
+            liftNs,
+            tagMatters ? tagAgeNs : 0,
+            tagMatters ? tagGiver : Tags.NOBODY);
     boundChanged = false;
     cause(0, Tags.NONE, Tags.NOBODY);
     return end;
@@ -144,7 +151,10 @@ public final class BlockWriter {
       long tagAgeNs,
       long tagGiver) {
     int flags =
-        (hasBound ? HAS_BOUND : 0) | (liftNs != 0 ? HAS_LIFT : 0) | (tagAgeNs != 0 ? HAS_TAG : 0) | (tagGiver != Tags.NOBODY ? HAS_GIVER : 0);
+        (hasBound ? HAS_BOUND : 0)
+            | (liftNs != 0 ? HAS_LIFT : 0)
+            | (tagAgeNs != 0 ? HAS_TAG : 0)
+            | (tagGiver != Tags.NOBODY ? HAS_GIVER : 0);
     if (flags == 0) {
       return offset;
     }

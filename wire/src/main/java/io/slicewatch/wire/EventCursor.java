@@ -222,7 +222,9 @@ public final class EventCursor {
    */
   public int writeAsFirst(byte[] target, int at) {
     boolean hasBound = (boundEarlyNs | boundLateNs) != 0;
-    at = BlockWriter.writeTiming(target, at, hasBound, boundEarlyNs, boundLateNs, liftNs, tagAgeNs, tagGiver);
+    at =
+        BlockWriter.writeTiming(
+            target, at, hasBound, boundEarlyNs, boundLateNs, liftNs, tagAgeNs, tagGiver);
     int index = kind == BlockWriter.UNKNOWN ? schemaIndex + 1 : schemaIndex;
     return Varints.write(timeNs, target, Varints.write(index << 2 | kind, target, at));
   }

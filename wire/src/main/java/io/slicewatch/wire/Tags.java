@@ -68,7 +68,9 @@ public final class Tags {
         || (tagNs == eventNs && (giver == oneEventOf(incarnation) || giver == name));
   }
 
-  /** Returns hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage. */
+  /**
+   * Returns hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage.
+   */
   public static String format(Tag tag) {
     String giver = tag.giver() == NOBODY ? "" : HEX.toHexDigits(tag.giver());
     return HEX.toHexDigits(tag.timeNs()) + giver + HEX.toHexDigits(check(tag));

@@ -55,7 +55,8 @@ class ProtocolTest {
 
   @Test
   void nodesTakeTheEmittersOfEveryRelease() {
-    assertThat(List.of(0x89535702, 0x89535703, 0x89535704, 0x89535705)).allMatch(Protocol::isEmitter);
+    assertThat(List.of(0x89535702, 0x89535703, 0x89535704, 0x89535705))
+        .allMatch(Protocol::isEmitter);
     assertThat(Protocol.isEmitter(0x89535706)).isFalse();
   }
 

@@ -66,7 +66,10 @@ class TimingTest {
     // The published FNV-1a hash of "foobar".
     Tag named = new Tag(bare.timeNs(), 0x85944171F73967E8L);
     for (String time :
-        List.of(Instant.EPOCH.plusNanos(bare.timeNs()).toString(), "" + bare.timeNs(), "2027-01-15T09:00:00.123456789+01:00")) {
+        List.of(
+            Instant.EPOCH.plusNanos(bare.timeNs()).toString(),
+            "" + bare.timeNs(),
+            "2027-01-15T09:00:00.123456789+01:00")) {
       assertThat(Tags.parse(time)).isEqualTo(bare);
       assertThat(Tags.parse(time + "@foobar")).isEqualTo(named);
     }
@@ -129,7 +132,8 @@ class TimingTest {
   private static List<String> walk(EventCursor cursor) {
     List<String> records = new ArrayList<>();
     while (cursor.nextChecked()) {
-      String tag = cursor.tagNs() == Tags.NONE ? "none" : (cursor.tagNs() - T) + " of " + cursor.tagGiver();
+      String tag =
+          cursor.tagNs() == Tags.NONE ? "none" : (cursor.tagNs() - T) + " of " + cursor.tagGiver();
       records.add(
           "%d -%d +%d %s".formatted(cursor.timeNs() - T, cursor.earlyNs(), cursor.lateNs(), tag));
     }

@@ -191,7 +191,15 @@ public record Post(
       int length,
       long tagGiver) {
     /** An event with no tag, or one that is only a time. */
-    public Line(int number, int schema, long timeNs, long tagNs, boolean lost, int traceOffset, int offset, int length) {
+    public Line(
+        int number,
+        int schema,
+        long timeNs,
+        long tagNs,
+        boolean lost,
+        int traceOffset,
+        int offset,
+        int length) {
       this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
     }
   }

@@ -155,7 +155,9 @@ final class PostWriter implements Intake.Refusals {
       block.bound(errorNs, errorNs);
     }
     block.cause(
-        isWild(timeNs) ? 0 : Math.min(liftNs, MAX_LIFT_NS), Math.max(Tags.NONE, line.tagNs()), line.tagGiver());
+        isWild(timeNs) ? 0 : Math.min(liftNs, MAX_LIFT_NS),
+        Math.max(Tags.NONE, line.tagNs()),
+        line.tagGiver());
     lastNs = isWild(timeNs) ? lastNs : timeNs;
     return timeNs;
   }

@@ -1,8 +1,8 @@
 package io.slicewatch.emitter.spool;
 
 import io.slicewatch.wire.DropReason;
-import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

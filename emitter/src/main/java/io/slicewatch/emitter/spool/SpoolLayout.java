@@ -34,7 +34,8 @@ public record SpoolLayout(int chunkBytes, int eventChunks, int totalChunks, int 
             .orElse(0);
     int keyBytes = (int) Math.min(mostKeys * Keys.MAX_PACKED_BYTES, maxEventBytes);
     int dropsInChunk =
-        (chunkBytes - CHUNK_OVERHEAD_BYTES / 2) / Records.align(Records.HEADER_BYTES + Long.BYTES + keyBytes);
+        (chunkBytes - CHUNK_OVERHEAD_BYTES / 2)
+            / Records.align(Records.HEADER_BYTES + Long.BYTES + keyBytes);
     int eventChunks = Math.max(2, bufferBytes / chunkBytes);
     long wanted = (long) eventChunks + knownDrops / dropsInChunk + 2;
     int totalChunks = (int) Math.min(wanted, MAX_CHUNKS_BYTES / chunkBytes);

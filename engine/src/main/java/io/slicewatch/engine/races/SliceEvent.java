@@ -104,8 +104,10 @@ record SliceEvent(
   static boolean isProved(Sources sources, EventBlock block, int earlier, int later) {
     long incarnation = sources.incarnation(block.source(earlier));
     long name = sources.nameInTags(block.source(earlier));
-    return (incarnation == sources.incarnation(block.source(later)) && Sources.isOrdered(incarnation))
-        || Tags.proves(block.tagNs(later), block.tagGiver(later), block.timeNs(earlier), incarnation, name);
+    return (incarnation == sources.incarnation(block.source(later))
+            && Sources.isOrdered(incarnation))
+        || Tags.proves(
+            block.tagNs(later), block.tagGiver(later), block.timeNs(earlier), incarnation, name);
   }
 
   /** This event, for a child that has had it already but whose parents have not. */
@@ -123,7 +125,21 @@ record SliceEvent(
   }
 
   private SliceEvent with(int newLevels, StoredErrors newMet, Links.Causes newCauses) {
-    return new SliceEvent(route, timeNs, span, tag, incarnation, nameInTags, isLost, newLevels, bytes, offset, place, newMet, isSpread, newCauses);
+    return new SliceEvent(
+        route,
+        timeNs,
+        span,
+        tag,
+        incarnation,
+        nameInTags,
+        isLost,
+        newLevels,
+        bytes,
+        offset,
+        place,
+        newMet,
+        isSpread,
+        newCauses);
   }
 
   void write(ByteWriter out) {

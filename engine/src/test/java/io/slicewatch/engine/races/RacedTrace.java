@@ -137,7 +137,8 @@ final class RacedTrace {
               };
       int delayNs = random.nextInt(20) == 0 ? random.nextInt(100 * MS) : 0;
       long ownNs = trueNs + random.nextLong(-usualErrorNs, usualErrorNs + delayNs);
-      Tag tag = random.nextInt(liftOneIn) == 0 ? Tag.bare(trueNs + random.nextLong(900 * MS)) : Tag.NONE;
+      Tag tag =
+          random.nextInt(liftOneIn) == 0 ? Tag.bare(trueNs + random.nextLong(900 * MS)) : Tag.NONE;
       if (!stamped.isEmpty() && random.nextInt(6) == 0) {
         String cause = stamped.getLast().event().source();
         tag = stamped.getLast().tag();

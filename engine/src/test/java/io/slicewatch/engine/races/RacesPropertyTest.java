@@ -61,7 +61,8 @@ final class RacesPropertyTest {
           causes.isEmpty() || given.random.nextInt(3) > 0
               ? Tag.NONE
               : causes.get(given.random.nextInt(causes.size())).tag();
-      long timeNs = Math.max(Math.max(ownNs, tag.timeNs() + 1), last == null ? 0 : last.timeNs() + 1);
+      long timeNs =
+          Math.max(Math.max(ownNs, tag.timeNs() + 1), last == null ? 0 : last.timeNs() + 1);
       int liftNs = (int) (timeNs - ownNs);
       return new Stamped(
           TraceEvent.of(event.type(), event.source(), timeNs, event.fields()),

@@ -4,7 +4,6 @@ import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 
 import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.faultcheck.history.Span;
-import io.slicewatch.faultcheck.history.Times;
 import java.util.ArrayList;
 import java.util.List;
 

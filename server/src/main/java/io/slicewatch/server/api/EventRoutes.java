@@ -19,8 +19,8 @@ import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
-import java.time.Duration;
 import io.slicewatch.wire.Tags;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -266,7 +266,7 @@ final class EventRoutes {
             refused.isEmpty() ? null : refused,
             nextSequence,
             Words.time(taken.tag().timeNs()),
- Tags.format(taken.tag())));
+            Tags.format(taken.tag())));
   }
 
   private static void declareTypes(

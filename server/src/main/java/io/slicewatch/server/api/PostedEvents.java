@@ -65,7 +65,7 @@ final class PostedEvents implements PostLines {
               known ? events.traceOffset(i) : -1,
               known ? events.offset(i) : 0,
               known ? events.length(i) : 0,
- events.tagGiver(i));
+              events.tagGiver(i));
       linesBySource
           .computeIfAbsent(source != null ? source : own, _ -> new ArrayList<>())
           .add(line);

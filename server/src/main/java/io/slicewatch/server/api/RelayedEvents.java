@@ -168,7 +168,8 @@ final class RelayedEvents {
                 events.isLost(event),
                 events.traceOffset(event),
                 events.offset(event),
-                events.length(event), events.tagGiver(event)));
+                events.length(event),
+                events.tagGiver(event)));
     return timeNs;
   }
 

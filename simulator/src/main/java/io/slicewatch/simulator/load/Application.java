@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
@@ -10,13 +11,12 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.slicewatch.emitter.CausalTag;
-import io.slicewatch.wire.Tag;
-import io.slicewatch.wire.Tags;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

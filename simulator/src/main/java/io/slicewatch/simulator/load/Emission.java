@@ -39,7 +39,8 @@ public record Emission(
    * @param isProof false if its source had yet to learn the time, so that the tag is a guess
    * @param aheadNs how far a made-up tag is ahead of the cluster's time
    */
-  public record Tag(long timeNs, long giver, @Nullable Emission cause, boolean isProof, long aheadNs) {
+  public record Tag(
+      long timeNs, long giver, @Nullable Emission cause, boolean isProof, long aheadNs) {
     public static final Tag NONE = new Tag(Tags.NONE, Tags.NOBODY, null, false, 0);
 
     io.slicewatch.wire.Tag asSent() {

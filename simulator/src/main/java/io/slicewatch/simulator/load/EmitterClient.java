@@ -4,10 +4,10 @@ import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import io.slicewatch.wire.Tag;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -223,7 +223,16 @@ final class Poster implements Client {
       long timeNs = style == Style.OWN_TIMES ? event.readingNs() : Post.ABSENT;
       long tagNs = event.tag().timeNs() == 0 ? Post.ABSENT : event.tag().timeNs();
       lines.add(
-          new Post.Line(lines.size(), type, timeNs, tagNs, false, -1, values.size(), bytes.length, event.tag().giver()));
+          new Post.Line(
+              lines.size(),
+              type,
+              timeNs,
+              tagNs,
+              false,
+              -1,
+              values.size(),
+              bytes.length,
+              event.tag().giver()));
       values.writeBytes(bytes);
     }
     Post.Part part =
@@ -277,7 +286,10 @@ final class Poster implements Client {
         }
       }
       lastTaken = post.events.isEmpty() ? lastTaken : post.events.getLast();
-      tag = post.events.isEmpty() ? tag : new Emission.Tag(taken.tag().timeNs(), taken.tag().giver(), lastTaken, true, 0);
+      tag =
+          post.events.isEmpty()
+              ? tag
+              : new Emission.Tag(taken.tag().timeNs(), taken.tag().giver(), lastTaken, true, 0);
       finish(post);
       repeatNowAndThen(post);
     } else if (answer instanceof Post.Conflict conflict) {

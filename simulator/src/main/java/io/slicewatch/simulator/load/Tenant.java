@@ -11,12 +11,12 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import io.slicewatch.wire.Tags;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -253,7 +253,10 @@ public final class Tenant {
           boolean mayBeAhead = inTrueTime && fate != Fate.VOUCHED;
           long aheadNs = random.nextLong(-MOST_AHEAD_NS, mayBeAhead ? MOST_AHEAD_NS : 0);
           long tagNs = client.clusterTimeNs() + aheadNs;
-          send(client, Map.of(), new Emission.Tag(tagNs, Tags.NOBODY, null, false, Math.max(0, aheadNs)));
+          send(
+              client,
+              Map.of(),
+              new Emission.Tag(tagNs, Tags.NOBODY, null, false, Math.max(0, aheadNs)));
         }
       }
     }

@@ -11,12 +11,7 @@ import io.slicewatch.simulator.load.Emission;
  * @param latestNs the most that they may allow
  * @param stampNs its effective time in the cluster, or {@link #NOT_ACCEPTED}
  */
-record TrueEvent(
-    Emission emission,
-    long timeNs,
-    long earliestNs,
-    long latestNs,
-    long stampNs) {
+record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs, long stampNs) {
   static final long NOT_ACCEPTED = Long.MIN_VALUE;
 
   boolean isAccepted() {

@@ -112,12 +112,7 @@ final class TrueTrace {
     }
     liftedToNs[emission.serial()] = liftedNs;
     tooUncertain.set(emission.serial(), liftedNs > atNs && latestNs - atNs > MOST_ERROR_NS);
-    return new TrueEvent(
-        emission,
-        atNs,
-        atNs - reachNs,
-        latestNs,
-        stampsNs[emission.serial()]);
+    return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()]);
   }
 
   /**
@@ -134,8 +129,7 @@ final class TrueTrace {
       errorNs += OWN_TAGS_LIFT_NS;
     }
     long earliestNs = Math.min(emission.readingNs(), timeNs) - errorNs;
-    return new TrueEvent(
-        emission, timeNs, earliestNs, timeNs + errorNs, stampNs);
+    return new TrueEvent(emission, timeNs, earliestNs, timeNs + errorNs, stampNs);
   }
 
   private void keepLostEventsInTheirSourcesOrder() {
@@ -147,12 +141,7 @@ final class TrueTrace {
         long earliestNs = Math.min(event.earliestNs(), timeNs);
         bySerial.set(
             serial,
-            new TrueEvent(
-                event.emission(),
-                timeNs,
-                earliestNs,
-                event.latestNs(),
-                event.stampNs()));
+            new TrueEvent(event.emission(), timeNs, earliestNs, event.latestNs(), event.stampNs()));
       }
     }
   }
