@@ -38,7 +38,9 @@ sealed interface Note {
           Returned.class,
           Lease.class,
           Trouble.class,
-          PostGap.class);
+          PostGap.class,
+          Paused.class,
+          AwaitedOnAll.class);
 
   /**
    * A source's first contact.
@@ -168,6 +170,12 @@ sealed interface Note {
 
   /** Whether a source whose gap is still open has been heard again, and so is awaited. */
   record Returned(int ref, boolean isBack) implements Note {}
+
+  /** Whether a bridge waits for a successor. See {@link Bridges}. */
+  record Paused(int ref, boolean isPaused) implements Note {}
+
+  /** An emitter is awaited on every event type, and these are all so far. */
+  record AwaitedOnAll(int ref, List<String> types) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -32,6 +32,7 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -342,7 +343,9 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, v2).encode());
+      opened.send(
+          new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2)
+              .encode());
       return opened;
     }
 
