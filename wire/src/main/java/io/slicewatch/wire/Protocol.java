@@ -13,7 +13,10 @@ public final class Protocol {
   /** {@code 0x89 S W} and the version. No HTTP request or TLS handshake starts like this. */
   public static final int MAGIC = 0x89535705;
 
-  /** Version 4, whose sources are all {@link SourceKind#PLAIN} and whose tags have no givers. Nodes take it. */
+  /**
+   * Version 4, whose sources are all {@link SourceKind#PLAIN} and whose tags have no givers. Nodes
+   * take it.
+   */
   public static final int MAGIC_V4 = 0x89535704;
 
   /** Version 3, which takes no detours and has a shorter {@link Request.Time}. Nodes take it. */
