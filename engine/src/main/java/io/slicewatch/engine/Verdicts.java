@@ -78,7 +78,7 @@ public final class Verdicts {
    */
   public static Verdict withdrawal(Verdict violation, String reason, List<Verdict.Gap> gaps) {
     return new Verdict(
-        derivedId(violation.id(), WITHDRAWAL_OF),
+        withdrawalId(violation.id()),
         Verdict.Kind.INCONCLUSIVE,
         violation.rule(),
         violation.binding(),
@@ -91,6 +91,11 @@ public final class Verdicts {
         false,
         violation.id(),
         0);
+  }
+
+  /** Returns the ID that a violation's withdrawal has, or would have. */
+  public static VerdictId withdrawalId(VerdictId violation) {
+    return derivedId(violation, WITHDRAWAL_OF);
   }
 
   /** Returns the ID of a verdict that an event causes. */

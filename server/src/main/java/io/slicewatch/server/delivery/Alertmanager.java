@@ -3,8 +3,10 @@ package io.slicewatch.server.delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
+import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -15,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +30,14 @@ import org.jspecify.annotations.Nullable;
  * answers. Only then does the cursor pass it, so that a new courier goes on with it too.
  *
  * <p>Only new labels notify. So an alert that stands for many verdicts never changes once it has
- * fired: those that come soon after it are saved up for the next.
+ * fired: those that come soon after it are saved up for the next. It ends once all its violations
+ * are withdrawn.
  *
  * <p>A firing alert carries no times. Alertmanager then counts by its own clock, whereas an end
  * from a slow clock of ours would make the alert arrive resolved.
  */
 final class Alertmanager implements Receiver {
-  private static final int REMINDERS = 60;
+  static final int REMINDERS = 60;
   private static final int SINGLE_ALERTS_FOR_A_RULE = 10;
 
   /** Beyond this many firing alerts, a rule gets single ones only up to its own share. */
@@ -71,19 +76,32 @@ final class Alertmanager implements Receiver {
     String key() {
       return group == null ? id : id + " " + labels.get("until");
     }
+
+    boolean isViolation() {
+      return "violation".equals(labels.get("verdict"));
+    }
+
+    GroupedAlert asGrouped() {
+      long until = Long.parseLong(labels.getOrDefault("until", ""));
+      String owner = labels.getOrDefault("owner", "");
+      return new GroupedAlert(rule, owner, labels.getOrDefault("severity", ""), id, from, until);
+    }
   }
 
   private final String cluster;
   private final String console;
   private final Poster poster;
+  private final GroupedAlerts grouped;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
   private final Map<String, Alert> savedUp = new HashMap<>();
   private final List<Alert> ending = new ArrayList<>();
   private Map<String, Alert> troubles = new TreeMap<>();
   private int remindersSinceStart;
+  private long sentUpTo;
 
-  Alertmanager(Destination destination, String cluster, String console) {
+  Alertmanager(Destination destination, VerdictLog log, String cluster, String console) {
+    this.grouped = new GroupedAlerts(log, destination);
     this.console = console;
     this.cluster = cluster;
     List<URI> urls =
@@ -106,6 +124,10 @@ final class Alertmanager implements Receiver {
             .toList();
     withdrawals.forEach(withdrawal -> endIfFiring(String.valueOf(withdrawal.withdraws())));
     List<Alert> due = alerts.stream().filter(alert -> !mustWait(alert)).toList();
+    willFire(due);
+    if (!withdrawals.isEmpty()) {
+      endWithdrawnGroups();
+    }
     // The rest end with the next reminder, so that halving a notification makes it smaller.
     List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size(), ending.size()));
     post(due, resolved);
@@ -117,6 +139,7 @@ final class Alertmanager implements Receiver {
   /** What the courier before this one fired may still be firing, though this one never fired it. */
   @Override
   public void withdrawn(Verdict withdrawal, long from) {
+    grouped.withdrawn(withdrawal.rule().name(), from);
     String id = String.valueOf(withdrawal.withdraws());
     if (!endIfFiring(id) && remindersSinceStart < REMINDERS && ending.size() < MAX_SINGLE_ALERTS) {
       Alert alert = alertFor(Subject.VIOLATIONS, id, withdrawal, from);
@@ -124,6 +147,34 @@ final class Alertmanager implements Receiver {
       alert.annotations.put("summary", "Withdrawn: " + withdrawal.message());
       ending.add(alert);
     }
+  }
+
+  private void willFire(List<Alert> alerts) {
+    grouped.willFire(
+        alerts.stream()
+            .filter(alert -> alert.group != null && alert.isViolation())
+            .map(Alert::asGrouped)
+            .toList());
+  }
+
+  private void endWithdrawnGroups() throws InterruptedException {
+    for (GroupedAlert group : grouped.takeEnded(this::singleViolations, toldUpTo(sentUpTo))) {
+      if (!endIfFiring(group.key())) {
+        Alert alert = newAlert(group.rule(), group.id(), sentUpTo);
+        alert.labels.putAll(
+            Map.of("verdict", "violation", "owner", group.owner(), "severity", group.severity()));
+        alert.labels.put("until", Long.toString(group.until()));
+        alert.annotations.put("summary", "Withdrawn, or counted in a newer alert");
+        ending.add(alert);
+      }
+    }
+  }
+
+  private Set<VerdictId> singleViolations() {
+    return firing.values().stream()
+        .filter(alert -> alert.group == null && alert.isViolation())
+        .map(alert -> VerdictId.parse(alert.id))
+        .collect(Collectors.toSet());
   }
 
   private boolean endIfFiring(String id) {
@@ -175,14 +226,22 @@ final class Alertmanager implements Receiver {
   @Override
   public void remind() throws PostFailure, InterruptedException {
     repeat(List.copyOf(firing.values()), this::postFiring);
-    repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
-    ending.clear();
     remindersSinceStart = Math.min(remindersSinceStart + 1, REMINDERS);
     firing.values().removeIf(alert -> --alert.remindersLeft == 0);
     lastOfGroups.values().removeIf(alert -> !mustWait(alert));
     List<Alert> due = savedUp.values().stream().filter(alert -> !mustWait(alert)).toList();
+    willFire(due);
     repeat(due, this::postFiring);
     due.forEach(this::fired);
+    endWithdrawnGroups();
+    repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
+    ending.clear();
+    grouped.reminded();
+  }
+
+  @Override
+  public void sentUpTo(long cursor) {
+    sentUpTo = cursor;
   }
 
   @Override

@@ -25,7 +25,7 @@ final class Courier implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
 
   /** For a page, and again for the backlog. The most destinations then take under half the heap. */
-  private static final int SHARE_BYTES =
+  static final int SHARE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 64 << 10, 1 << 20);
 
   private static final Duration READ_WAIT = Duration.ofSeconds(1);
@@ -107,6 +107,7 @@ final class Courier implements Runnable {
         remindedNanos = System.nanoTime();
       }
       long handedOver = Math.min(sent, backlog.settledUpTo());
+      receiver.sentUpTo(handedOver);
       told = Math.max(told, receiver.toldUpTo(handedOver));
       settled = receiver.settledUpTo(handedOver);
       save();

@@ -78,11 +78,12 @@ public final class Couriers {
 
   private Running start(Destination destination, String clusterId) {
     TroubleWatch watch = new TroubleWatch(cluster.node());
+    VerdictLog log = VerdictLog.of(cluster);
     Courier courier =
         new Courier(
-            VerdictLog.of(cluster),
+            log,
             destination,
-            () -> Receiver.of(destination, clusterId, console),
+            () -> Receiver.of(destination, log, clusterId, console),
             () -> watch.look(cluster));
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }

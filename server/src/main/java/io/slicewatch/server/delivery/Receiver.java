@@ -2,15 +2,16 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.Trouble;
+import io.slicewatch.server.api.VerdictLog;
 import java.util.List;
 
 /** Speaks one kind of destination's protocol. A call that throws has changed nothing here. */
 interface Receiver {
   /** The console's address has no path. */
-  static Receiver of(Destination destination, String cluster, String console) {
+  static Receiver of(Destination destination, VerdictLog log, String cluster, String console) {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster);
-      case ALERTMANAGER -> new Alertmanager(destination, cluster, console);
+      case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console);
     };
   }
 
@@ -24,6 +25,9 @@ interface Receiver {
 
   /** Gives a withdrawal from the page at a cursor, even if no notification will spell it out. */
   default void withdrawn(Verdict withdrawal, long from) {}
+
+  /** Says that every verdict before a cursor has been in a notification that it accepted. */
+  default void sentUpTo(long cursor) {}
 
   /** The cursor before which the other end has heard of everything that was sent. */
   default long toldUpTo(long sent) {

@@ -18,12 +18,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /** Against a server that, like Alertmanager, notifies only of labels that it has not seen. */
+@Timeout(60)
 class AlertmanagerTest {
   private final Map<JsonNode, JsonNode> notified = new ConcurrentHashMap<>();
   private final Set<String> resolved = ConcurrentHashMap.newKeySet();
+  private final Set<JsonNode> firing = ConcurrentHashMap.newKeySet();
+  private final MemoryLog log = new MemoryLog();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private Receiver receiver;
@@ -36,6 +40,9 @@ class AlertmanagerTest {
             notified.putIfAbsent(alert.path("labels"), alert);
             if (alert.has("endsAt")) {
               resolved.add(alert.at("/labels/id").asString());
+              firing.remove(alert.path("labels"));
+            } else {
+              firing.add(alert.path("labels"));
             }
           }
           exchange.sendResponseHeaders(200, -1);
@@ -99,6 +106,62 @@ class AlertmanagerTest {
   }
 
   @Test
+  void aGroupEndsWithItsLastViolationThoughSingleAlertsAndOtherGroupsStand() throws Exception {
+    storeAndSend(0, 30);
+    receiver.remind();
+    storeAndSend(30, 60);
+
+    withdraw(IntStream.range(10, 60).filter(number -> number != 45));
+    remindUntilGroupsAre(60);
+    withdraw(IntStream.of(45));
+    remindUntilGroupsAre();
+
+    assertThat(firing).as("the first ten violations").hasSize(10);
+  }
+
+  @Test
+  void soDoesOneThatIsTooLargeToRememberThoughASearchFails() throws Exception {
+    storeAndSend(0, 40_000);
+    receiver.remind();
+    storeAndSend(40_000, 40_020);
+    log.crashesLeft.set(1);
+
+    withdraw(IntStream.range(0, 40_020).filter(number -> number != 39_000));
+    remindUntilGroupsAre(40_000);
+    withdraw(IntStream.of(39_000));
+    remindUntilGroupsAre();
+  }
+
+  @Test
+  void soDoThoseOfEarlierCouriers() throws Exception {
+    for (int until = 30; until <= 50; until += 10) {
+      IntStream.range((int) log.end(), until).mapToObj(CourierTest::violation).forEach(log::store);
+      receiver = newReceiver();
+      send("rule", 0, until);
+      receiver.remind();
+    }
+    assertThat(firingGroups()).containsExactly(30, 40, 50);
+
+    withdraw(IntStream.range(0, 50).filter(number -> number != 15));
+    remindUntilGroupsAre(50);
+    withdraw(IntStream.of(15));
+    remindUntilGroupsAre();
+
+    assertThat(firing).isEmpty();
+  }
+
+  @Test
+  void butNotBeforeWhatStandsHasBeenFiredAgain() throws Exception {
+    storeAndSend(0, 30);
+    receiver = newReceiver();
+
+    withdraw(IntStream.of(15));
+    receiver.remind();
+
+    assertThat(firingGroups()).containsExactly(30);
+  }
+
+  @Test
   void aNodeThatTakesOverEndsTheTroubleThatAnotherHadTold() throws Exception {
     Trouble trouble = Trouble.of("a source is silent", "slicewatch sources");
     receiver.othersTellTroubles(List.of(trouble));
@@ -111,6 +174,38 @@ class AlertmanagerTest {
 
   private static Verdict withdrawalOf(int number) {
     return Verdicts.withdrawal(CourierTest.violation(number), "a late event", List.of());
+  }
+
+  private void storeAndSend(int from, int to) throws PostFailure, InterruptedException {
+    IntStream.range(from, to).mapToObj(CourierTest::violation).forEach(log::store);
+    send("rule", from, to);
+  }
+
+  private void withdraw(IntStream numbers) {
+    long cursor = log.end();
+    for (Verdict withdrawal : numbers.mapToObj(AlertmanagerTest::withdrawalOf).toList()) {
+      log.store(withdrawal);
+      receiver.withdrawn(withdrawal, cursor);
+    }
+  }
+
+  /** The pauses grow, so that a slow search cannot use up an alert's reminders. */
+  private void remindUntilGroupsAre(Integer... untils) throws PostFailure, InterruptedException {
+    for (long pauseMs = 10; firingGroups().size() > untils.length; pauseMs *= 2) {
+      Thread.sleep(pauseMs);
+      receiver.remind();
+    }
+    receiver.remind();
+    assertThat(firingGroups()).containsExactly(untils);
+  }
+
+  /** The label {@code until} of each. */
+  private List<Integer> firingGroups() {
+    return firing.stream()
+        .filter(labels -> labels.has("until"))
+        .map(labels -> Integer.parseInt(labels.path("until").asString()))
+        .sorted()
+        .toList();
   }
 
   private List<Long> counts(String rule) {
@@ -126,9 +221,10 @@ class AlertmanagerTest {
         IntStream.range(from, to).limit(100).mapToObj(n -> CourierTest.violation(rule, n)).toList();
     List<Notification.Group> groups = List.of(new Notification.Group(to - from, spelt));
     receiver.send(new Notification(Subject.VIOLATIONS, from, to, groups, List.of()));
+    receiver.sentUpTo(to);
   }
 
   private Receiver newReceiver() {
-    return Receiver.of(CourierTest.destination("alertmanager", server, ""), "c", "http://node");
+    return Receiver.of(CourierTest.destination("alertmanager", server, ""), log, "c", "http://node");
   }
 }

@@ -3,14 +3,10 @@ package io.slicewatch.server.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.slicewatch.cluster.verdicts.BatchBuilder;
-import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
-import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.api.DeliveryProgress;
-import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,13 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,15 +25,12 @@ import tools.jackson.databind.JsonNode;
 
 /** A courier between a log in memory and a receiver on loopback. */
 @Timeout(60)
-class CourierTest implements VerdictLog {
-  private final List<byte[]> batches = new CopyOnWriteArrayList<>();
+class CourierTest {
+  private final MemoryLog log = new MemoryLog();
   private final BlockingQueue<JsonNode> bodies = new LinkedBlockingQueue<>();
-  private final AtomicInteger crashesLeft = new AtomicInteger();
   private final List<Thread> couriers = new ArrayList<>();
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-  private volatile byte @Nullable [] progress;
-  private volatile long firstKept;
 
   CourierTest() throws IOException {
     receiver.createContext(
@@ -80,9 +68,9 @@ class CourierTest implements VerdictLog {
   @Test
   void alertmanagerGetsSuspectsAsOneAlertAndAWithdrawalEndsItsViolation() throws Exception {
     Verdict violation = violation(1);
-    store(violation);
-    store(suspect(2), suspect(3), suspect(4));
-    store(Verdicts.withdrawal(violation, "a late event", List.of()));
+    log.store(violation);
+    log.store(suspect(2), suspect(3), suspect(4));
+    log.store(Verdicts.withdrawal(violation, "a late event", List.of()));
     start("alertmanager", "");
 
     JsonNode fired = bodies.take().get(0);
@@ -101,8 +89,8 @@ class CourierTest implements VerdictLog {
 
   @Test
   void itGoesOnAfterAnErrorOnItsThread() throws InterruptedException {
-    crashesLeft.set(2);
-    store(violation(1));
+    log.crashesLeft.set(2);
+    log.store(violation(1));
     start("webhook", "");
 
     assertThat(bodies.take().at("/groups/0/count").asInt()).isEqualTo(1);
@@ -110,38 +98,38 @@ class CourierTest implements VerdictLog {
 
   @Test
   void whatHasExpiredOrCannotBeReadIsReportedAndPassed() throws InterruptedException {
-    store(violation(1));
-    batches.add(new byte[] {3, 1, 2, 3});
-    store(violation(2));
-    firstKept = 1;
+    log.store(violation(1));
+    log.batches.add(new byte[] {3, 1, 2, 3});
+    log.store(violation(2));
+    log.firstKept = 1;
     start("webhook", "");
 
     assertThat(bodies.take().at("/groups/0/verdicts/0/binding/order").asString()).isEqualTo("o-2");
     assertThat(bodies.take().path("undelivered").findValuesAsString("cause"))
         .containsExactly("expired", "unreadable");
-    while (DeliveryProgress.fromBytes(progress).cursor() < 3) {
+    while (DeliveryProgress.fromBytes(log.get(Destination.key("d"))).cursor() < 3) {
       Thread.sleep(20);
     }
-    assertThat(DeliveryProgress.fromBytes(progress).undelivered()).contains("cannot be read");
+    assertThat(DeliveryProgress.fromBytes(log.get(Destination.key("d"))).undelivered()).contains("cannot be read");
   }
 
   @Test
   void whatAlertmanagerGotIsNoLossWhenItHasExpired() throws InterruptedException {
-    store(violation(1));
+    log.store(violation(1));
     start("alertmanager", "");
     bodies.take();
-    while (DeliveryProgress.fromBytes(progress).told() < 1) {
+    while (DeliveryProgress.fromBytes(log.get(Destination.key("d"))).told() < 1) {
       Thread.sleep(20);
     }
     couriers.getFirst().interrupt();
     couriers.getFirst().join();
-    firstKept = 1;
+    log.firstKept = 1;
     start("alertmanager", "");
 
-    while (DeliveryProgress.fromBytes(progress).cursor() < 1) {
+    while (DeliveryProgress.fromBytes(log.get(Destination.key("d"))).cursor() < 1) {
       Thread.sleep(20);
     }
-    assertThat(DeliveryProgress.fromBytes(progress).undelivered()).isNull();
+    assertThat(DeliveryProgress.fromBytes(log.get(Destination.key("d"))).undelivered()).isNull();
   }
 
   @Test
@@ -157,12 +145,12 @@ class CourierTest implements VerdictLog {
           exchange.sendResponseHeaders(fails ? 500 : 200, -1);
           exchange.close();
         });
-    store(violation(1));
+    log.store(violation(1));
     start("webhook", "");
     for (int tries = 0; tries < 4; tries++) {
       failed.take();
     }
-    store(violation(2));
+    log.store(violation(2));
 
     // The pause that follows a fourth failure is 4 s.
     assertThat(bodies.poll(3500, TimeUnit.MILLISECONDS)).as("the later verdict").isNotNull();
@@ -174,39 +162,6 @@ class CourierTest implements VerdictLog {
 
     assertThat(DeliveryProgress.fromBytes(stored))
         .isEqualTo(new DeliveryProgress(7, 0, null, null, 2));
-  }
-
-  @Override
-  public Page read(Read read) {
-    if (crashesLeft.getAndDecrement() > 0) {
-      throw new StackOverflowError();
-    }
-    long from = Math.max(read.cursor(), firstKept);
-    List<Long> offsets = LongStream.range(from, end()).boxed().toList();
-    LockSupport.parkNanos(offsets.isEmpty() ? read.waitNs() : 0);
-    List<byte[]> page = offsets.stream().map(offset -> batches.get(offset.intValue())).toList();
-    long next = from + offsets.size();
-    return new Page(from, next, next, page, offsets, next, firstKept);
-  }
-
-  @Override
-  public long firstSince(long timeNs) {
-    return 0;
-  }
-
-  @Override
-  public long end() {
-    return batches.size();
-  }
-
-  @Override
-  public byte @Nullable [] get(String key) {
-    return progress;
-  }
-
-  @Override
-  public void put(String key, byte @Nullable [] value) {
-    progress = value;
   }
 
   static Verdict violation(int number) {
@@ -241,18 +196,12 @@ class CourierTest implements VerdictLog {
   }
 
   private void storeOneOfEach() {
-    store(
+    log.store(
         violation(1),
         suspect(2),
         verdict("rule", 3, Verdict.Kind.INCONCLUSIVE, Map.of(), 0),
         verdict("rule", 4, Verdict.Kind.INCONCLUSIVE, Map.of(), 5000),
         Verdicts.withdrawal(violation(1), "a late event", List.of()));
-  }
-
-  private void store(Verdict... verdicts) {
-    BatchBuilder batch = new BatchBuilder();
-    List.of(verdicts).forEach(batch::add);
-    batches.add(batch.take());
   }
 
   /** Reads the settings as version 0.1.0 stored them, and perhaps more. */
@@ -271,9 +220,9 @@ class CourierTest implements VerdictLog {
     couriers.add(
         Thread.startVirtualThread(
             new Courier(
-                this,
+                log,
                 to,
-                () -> Receiver.of(to, "c", "http://127.0.0.1"),
+                () -> Receiver.of(to, log, "c", "http://127.0.0.1"),
                 () -> new TroubleWatch.Look(List.of(), false))));
   }
 

@@ -1,0 +1,170 @@
+package io.slicewatch.server.delivery;
+
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.server.api.VerdictLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The grouped alerts of violations that may be firing in an Alertmanager, and when they must end.
+ *
+ * <p>One that this courier fired ends when a {@link WithdrawalSearch} finds all its violations
+ * withdrawn. That runs beside the courier, so that reading a storm again holds up no alert.
+ *
+ * <p>A new courier fires the same violations again, in other groups. So a group that it has
+ * inherited is not needed once those have fired, and ends at any withdrawal of its rule.
+ */
+final class GroupedAlerts {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupedAlerts.class);
+
+  /** For as long as an alert is sent, and then for Alertmanager's default resolve_timeout. */
+  private static final int REMINDERS_KEPT = Alertmanager.REMINDERS + 30;
+
+  /** Enough to search a small group, which then need not wait for the next reminder. */
+  private static final long SEARCH_WAIT_MS = 100;
+
+  private static final class Entry {
+    final WithdrawalSearch.Findings findings;
+    final boolean isInherited;
+    int remindersLeft = REMINDERS_KEPT;
+
+    /** Withdrawals in the pages up to this cursor have been searched, or are older than it. */
+    long searchedFor;
+
+    /** It stays stored all the same, since its end may not have reached Alertmanager. */
+    boolean hasEnded;
+
+    Entry(GroupedAlert group, boolean isInherited) {
+      this.findings = new WithdrawalSearch.Findings(group);
+      this.isInherited = isInherited;
+      // An earlier courier's pages were cut elsewhere, so its cursors cannot be compared.
+      this.searchedFor = isInherited ? -1 : group.from() - 1;
+    }
+
+    GroupedAlert group() {
+      return findings.group;
+    }
+  }
+
+  private final VerdictLog log;
+  private final Destination destination;
+  private final StoredGroups stored;
+
+  /** By their keys, oldest first. */
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  private final Map<String, Long> lastWithdrawalByRule = new HashMap<>();
+  private @Nullable CompletableFuture<List<GroupedAlert>> search;
+  private boolean isStored = true;
+
+  GroupedAlerts(VerdictLog log, Destination destination) {
+    this.log = log;
+    this.destination = destination;
+    this.stored = new StoredGroups(log, destination.name());
+    if (destination.topic() == Destination.Topic.VIOLATIONS) {
+      stored.read().forEach(group -> entries.put(group.key(), new Entry(group, true)));
+    }
+  }
+
+  /** Stores groups before they fire, so that no failover can leave one that nobody knows of. */
+  void willFire(List<GroupedAlert> groups) {
+    for (GroupedAlert group : groups) {
+      isStored &= entries.put(group.key(), new Entry(group, false)) != null;
+    }
+    if (!groups.isEmpty()) {
+      store();
+    }
+  }
+
+  /** Notes a withdrawal in the page at a cursor. */
+  void withdrawn(String rule, long cursor) {
+    lastWithdrawalByRule.put(rule, cursor);
+  }
+
+  /** Forgets the groups that Alertmanager has ended by itself. */
+  void reminded() {
+    boolean hasForgotten = entries.values().removeIf(entry -> --entry.remindersLeft == 0);
+    isStored &= !(hasForgotten && entries.isEmpty());
+    store();
+  }
+
+  private void store() {
+    isStored = isStored || stored.write(entries.values().stream().map(Entry::group).toList());
+  }
+
+  /**
+   * The groups that must end, each once.
+   *
+   * @param singles gives the violations that have alerts of their own
+   * @param toldUpTo the cursor before which this courier has fired every violation
+   */
+  List<GroupedAlert> takeEnded(Supplier<Set<VerdictId>> singles, long toldUpTo)
+      throws InterruptedException {
+    List<GroupedAlert> ended = new ArrayList<>(found(0));
+    if (search == null) {
+      startSearch(singles);
+      ended.addAll(found(SEARCH_WAIT_MS));
+    }
+    for (Entry entry : entries.values()) {
+      if (entry.isInherited && entry.group().until() <= toldUpTo && hasNews(entry)) {
+        entry.hasEnded = true;
+        ended.add(entry.group());
+      }
+    }
+    return ended;
+  }
+
+  private boolean hasNews(Entry entry) {
+    return !entry.hasEnded && lastWithdrawal(entry) > entry.searchedFor;
+  }
+
+  private long lastWithdrawal(Entry entry) {
+    return lastWithdrawalByRule.getOrDefault(entry.group().rule(), -1L);
+  }
+
+  private void startSearch(Supplier<Set<VerdictId>> singles) {
+    List<Entry> due =
+        entries.values().stream().filter(entry -> !entry.isInherited && hasNews(entry)).toList();
+    if (!due.isEmpty()) {
+      due.forEach(entry -> entry.searchedFor = lastWithdrawal(entry));
+      WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get());
+      List<WithdrawalSearch.Findings> groups = due.stream().map(entry -> entry.findings).toList();
+      search =
+          CompletableFuture.supplyAsync(() -> next.whollyWithdrawn(groups), Thread::startVirtualThread);
+    }
+  }
+
+  /** What the running search has found, if it ends in time. */
+  private List<GroupedAlert> found(long waitMs) throws InterruptedException {
+    try {
+      List<GroupedAlert> found =
+          search == null ? List.of() : search.get(waitMs, TimeUnit.MILLISECONDS);
+      search = null;
+      for (GroupedAlert group : found) {
+        if (entries.get(group.key()) instanceof Entry entry) {
+          entry.hasEnded = true;
+        }
+      }
+      return found;
+    } catch (TimeoutException stillRunning) {
+      return List.of();
+    } catch (ExecutionException failure) {
+      LOG.debug("The search for withdrawals for {} will be tried again", destination, failure);
+      search = null;
+      entries.values().forEach(entry -> entry.searchedFor = -1);
+      return List.of();
+    }
+  }
+}
