@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `AlertmanagerTest.andIfAnEarlierCourierFiredIt`.
 
-**Cost.** In that time Alertmanager may be told of the end of up to 1,000 alerts at once that never fired.
+**Cost.** In that time Alertmanager may be told of the end of up to 1,000 alerts at once that never fired. More withdrawals than that left some alerts firing, until [W28](W28-grouped-alert-fires-on.md).

@@ -91,7 +91,7 @@ final class Alertmanager implements Receiver {
   private final String cluster;
   private final String console;
   private final Poster poster;
-  private final GroupedAlerts grouped;
+  private final FiredViolations violations;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
   private final Map<String, Alert> savedUp = new HashMap<>();
@@ -101,7 +101,7 @@ final class Alertmanager implements Receiver {
   private long sentUpTo;
 
   Alertmanager(Destination destination, VerdictLog log, String cluster, String console) {
-    this.grouped = new GroupedAlerts(log, destination);
+    this.violations = new FiredViolations(log, destination);
     this.console = console;
     this.cluster = cluster;
     List<URI> urls =
@@ -139,9 +139,12 @@ final class Alertmanager implements Receiver {
   /** What the courier before this one fired may still be firing, though this one never fired it. */
   @Override
   public void withdrawn(Verdict withdrawal, long from) {
-    grouped.withdrawn(withdrawal.rule().name(), from);
+    violations.withdrawn(withdrawal.rule().name(), from);
     String id = String.valueOf(withdrawal.withdraws());
-    if (!endIfFiring(id) && remindersSinceStart < REMINDERS && ending.size() < MAX_SINGLE_ALERTS) {
+    boolean mayHaveFired =
+        violations.mayHaveOwnAlert(VerdictId.parse(id))
+            || (remindersSinceStart < REMINDERS && ending.size() < MAX_SINGLE_ALERTS);
+    if (!endIfFiring(id) && mayHaveFired) {
       Alert alert = alertFor(Subject.VIOLATIONS, id, withdrawal, from);
       alert.labels.put("verdict", "violation");
       alert.annotations.put("summary", "Withdrawn: " + withdrawal.message());
@@ -150,15 +153,16 @@ final class Alertmanager implements Receiver {
   }
 
   private void willFire(List<Alert> alerts) {
-    grouped.willFire(
+    violations.willFire(
         alerts.stream()
             .filter(alert -> alert.group != null && alert.isViolation())
             .map(Alert::asGrouped)
-            .toList());
+            .toList(),
+        singleViolations(alerts));
   }
 
   private void endWithdrawnGroups() throws InterruptedException {
-    for (GroupedAlert group : grouped.takeEnded(this::singleViolations, toldUpTo(sentUpTo))) {
+    for (GroupedAlert group : violations.takeEnded(() -> singleViolations(firing.values()), toldUpTo(sentUpTo))) {
       if (!endIfFiring(group.key())) {
         Alert alert = newAlert(group.rule(), group.id(), sentUpTo);
         alert.labels.putAll(
@@ -170,8 +174,8 @@ final class Alertmanager implements Receiver {
     }
   }
 
-  private Set<VerdictId> singleViolations() {
-    return firing.values().stream()
+  private static Set<VerdictId> singleViolations(Collection<Alert> alerts) {
+    return alerts.stream()
         .filter(alert -> alert.group == null && alert.isViolation())
         .map(alert -> VerdictId.parse(alert.id))
         .collect(Collectors.toSet());
@@ -236,7 +240,7 @@ final class Alertmanager implements Receiver {
     endWithdrawnGroups();
     repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
     ending.clear();
-    grouped.reminded();
+    violations.reminded();
   }
 
   @Override

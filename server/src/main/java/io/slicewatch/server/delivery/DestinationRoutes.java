@@ -140,7 +140,7 @@ public final class DestinationRoutes {
     require(find(name).isPresent(), "there is no destination named " + name);
     cluster.control(new Request.SetValue(Destination.key(name), null), Reply.Done.class);
     log.put(Destination.key(name), null);
-    log.put(StoredGroups.key(name), null);
+    log.put(StoredAlerts.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
   }
 

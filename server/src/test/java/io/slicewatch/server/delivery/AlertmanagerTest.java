@@ -151,6 +151,19 @@ class AlertmanagerTest {
   }
 
   @Test
+  void andTheirSingleAlertsAmongThousandsOfWithdrawals() throws Exception {
+    storeAndSend(0, 2000);
+    storeAndSend(2000, 2005);
+    receiver = newReceiver();
+    send("rule", 0, 2005);
+
+    withdraw(IntStream.range(0, 2004));
+    remindUntilGroupsAre();
+
+    assertThat(firing).as("the last violation").hasSize(1);
+  }
+
+  @Test
   void butNotBeforeWhatStandsHasBeenFiredAgain() throws Exception {
     storeAndSend(0, 30);
     receiver = newReceiver();

@@ -18,16 +18,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The grouped alerts of violations that may be firing in an Alertmanager, and when they must end.
+ * The alerts of violations that may be firing in an Alertmanager, and when they must end.
  *
- * <p>One that this courier fired ends when a {@link WithdrawalSearch} finds all its violations
+ * <p>A group that this courier fired ends when a {@link WithdrawalSearch} finds all its violations
  * withdrawn. That runs beside the courier, so that reading a storm again holds up no alert.
  *
  * <p>A new courier fires the same violations again, in other groups. So a group that it has
  * inherited is not needed once those have fired, and ends at any withdrawal of its rule.
+ *
+ * <p>A withdrawal has all the labels of its violation's single alert, so a new courier can end that
+ * without knowing of it. That would flood Alertmanager after a storm. So while there are groups,
+ * it is also stored which violations have single alerts.
  */
-final class GroupedAlerts {
-  private static final Logger LOG = LoggerFactory.getLogger(GroupedAlerts.class);
+final class FiredViolations {
+  private static final Logger LOG = LoggerFactory.getLogger(FiredViolations.class);
 
   /** For as long as an alert is sent, and then for Alertmanager's default resolve_timeout. */
   private static final int REMINDERS_KEPT = Alertmanager.REMINDERS + 30;
@@ -60,32 +64,48 @@ final class GroupedAlerts {
 
   private final VerdictLog log;
   private final Destination destination;
-  private final StoredGroups stored;
+  private final StoredAlerts stored;
 
   /** By their keys, oldest first. */
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
+  private final Map<Integer, Integer> remindersLeftBySingle = new LinkedHashMap<>();
   private final Map<String, Long> lastWithdrawalByRule = new HashMap<>();
   private @Nullable CompletableFuture<List<GroupedAlert>> search;
   private boolean isStored = true;
 
-  GroupedAlerts(VerdictLog log, Destination destination) {
+  FiredViolations(VerdictLog log, Destination destination) {
     this.log = log;
     this.destination = destination;
-    this.stored = new StoredGroups(log, destination.name());
+    this.stored = new StoredAlerts(log, destination.name());
     if (destination.topic() == Destination.Topic.VIOLATIONS) {
-      stored.read().forEach(group -> entries.put(group.key(), new Entry(group, true)));
+      StoredAlerts.Contents earlier = stored.read();
+      earlier.groups().forEach(group -> entries.put(group.key(), new Entry(group, true)));
+      earlier.singles().forEach(prefix -> remindersLeftBySingle.put(prefix, REMINDERS_KEPT));
     }
   }
 
-  /** Stores groups before they fire, so that no failover can leave one that nobody knows of. */
-  void willFire(List<GroupedAlert> groups) {
+  /** Stores alerts before they fire, so that no failover can leave one that nobody knows of. */
+  void willFire(List<GroupedAlert> groups, Set<VerdictId> singles) {
     for (GroupedAlert group : groups) {
       isStored &= entries.put(group.key(), new Entry(group, false)) != null;
     }
-    if (!groups.isEmpty()) {
+    for (VerdictId single : singles) {
+      boolean wasKnown = remindersLeftBySingle.put(prefixOf(single), REMINDERS_KEPT) != null;
+      isStored &= wasKnown || entries.isEmpty();
+    }
+    if (!groups.isEmpty() || !singles.isEmpty()) {
       store();
     }
+  }
+
+  /** Whether this courier or an earlier one is known to have fired a violation by itself. */
+  boolean mayHaveOwnAlert(VerdictId violation) {
+    return remindersLeftBySingle.containsKey(prefixOf(violation));
+  }
+
+  private static int prefixOf(VerdictId id) {
+    return (int) (id.high() >>> 40);
   }
 
   /** Notes a withdrawal in the page at a cursor. */
@@ -93,15 +113,21 @@ final class GroupedAlerts {
     lastWithdrawalByRule.put(rule, cursor);
   }
 
-  /** Forgets the groups that Alertmanager has ended by itself. */
+  /** Forgets the alerts that Alertmanager has ended by itself. */
   void reminded() {
+    remindersLeftBySingle.replaceAll((_, left) -> left - 1);
+    remindersLeftBySingle.values().removeIf(left -> left == 0);
     boolean hasForgotten = entries.values().removeIf(entry -> --entry.remindersLeft == 0);
     isStored &= !(hasForgotten && entries.isEmpty());
     store();
   }
 
   private void store() {
-    isStored = isStored || stored.write(entries.values().stream().map(Entry::group).toList());
+    if (!isStored) {
+      List<GroupedAlert> groups = entries.values().stream().map(Entry::group).toList();
+      List<Integer> singles = List.copyOf(remindersLeftBySingle.keySet());
+      isStored = stored.write(new StoredAlerts.Contents(groups, singles));
+    }
   }
 
   /**
