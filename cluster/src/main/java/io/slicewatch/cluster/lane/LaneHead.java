@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param postedNs null in version 1
  * @param voters null before version 3, as are the two after it
  * @param lastTimes null before version 4, as are those after it
+ * @param leases null before version 5, as are those after it
  */
 record LaneHead(
     int version,
@@ -21,7 +24,6 @@ record LaneHead(
     LaneFrontier frontier,
     Map<String, Long> firstUseNs,
     @Nullable Map<String, Long> postedNs,
-    long delayedUntilNs,
     List<List<EventSchema>> declarations,
     List<StoredSource> sources,
     Note.@Nullable Voters voters,
@@ -30,11 +32,13 @@ record LaneHead(
     long beganNs,
     int lastPostedRef,
     LastTimes.@Nullable Stored lastTimes,
-    Note.@Nullable Delay delays,
     @Nullable List<Placed> stretches,
     long guessedAtNs,
     KeyOwners.@Nullable Stored keyOwners,
-    @Nullable List<Integer> returnedRefs) {
+    @Nullable List<Integer> returnedRefs,
+    @Nullable Map<Integer, Long> leases,
+    Note.@Nullable Trouble trouble,
+    Note.@Nullable PostGap postGap) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 
@@ -43,6 +47,7 @@ record LaneHead(
    *
    * @param first 0 before version 3
    * @param logged the types of its records, if it has declared others since
+   * @param allTypes see {@link Source#allTypes}
    */
   record StoredSource(
       int ref,
@@ -67,5 +72,7 @@ record LaneHead(
       long silentNs,
       long listing,
       @Nullable Long bookmark,
-      @Nullable List<EventSchema> logged) {}
+      @Nullable List<EventSchema> logged,
+      @JsonInclude(Include.NON_DEFAULT) boolean paused,
+      @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
 }

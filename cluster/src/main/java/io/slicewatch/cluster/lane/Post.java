@@ -56,13 +56,8 @@ public record Post(
    * @param earliestNs the last moment at which the node knows that it had not arrived
    * @param readNs when the node read it
    * @param errorNs how wrong the node's clock may have been about both
-   * @param uploadNs for how long after {@code earliestNs} its client was still sending it
    */
-  public record Arrival(long earliestNs, long readNs, long errorNs, long uploadNs) {
-    public Arrival(long earliestNs, long readNs, long errorNs) {
-      this(earliestNs, readNs, errorNs, 0);
-    }
-  }
+  public record Arrival(long earliestNs, long readNs, long errorNs) {}
 
   /**
    * The incarnation and numbers that a node lends to the events of one post after another, so that
@@ -128,9 +123,15 @@ public record Post(
    * @param errorNs how wrong they may be, either way
    * @param promiseNs a time that all of its later events are later than, or {@link #ABSENT}
    * @param types those that it says it has, or null for all that are ever declared
+   * @param pauses whether it stops here, and leaves the rest to a successor. See {@link Bridges}
    */
   public record OwnTimes(
-      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types, boolean pauses) {
+    /** For a source that does not pause. */
+    public OwnTimes(long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      this(errorNs, promiseNs, closes, types, false);
+    }
+
     /** For a source that has just the types of its posts. */
     public OwnTimes(long errorNs, long promiseNs, boolean closes) {
       this(errorNs, promiseNs, closes, List.of());
