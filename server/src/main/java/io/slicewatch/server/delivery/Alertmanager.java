@@ -162,7 +162,8 @@ final class Alertmanager implements Receiver {
   }
 
   private void endWithdrawnGroups() throws InterruptedException {
-    for (GroupedAlert group : violations.takeEnded(() -> singleViolations(firing.values()), toldUpTo(sentUpTo))) {
+    for (GroupedAlert group :
+        violations.takeEnded(() -> singleViolations(firing.values()), toldUpTo(sentUpTo))) {
       if (!endIfFiring(group.key())) {
         Alert alert = newAlert(group.rule(), group.id(), sentUpTo);
         alert.labels.putAll(

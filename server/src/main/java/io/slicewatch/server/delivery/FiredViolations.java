@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * inherited is not needed once those have fired, and ends at any withdrawal of its rule.
  *
  * <p>A withdrawal has all the labels of its violation's single alert, so a new courier can end that
- * without knowing of it. That would flood Alertmanager after a storm. So while there are groups,
- * it is also stored which violations have single alerts.
+ * without knowing of it. That would flood Alertmanager after a storm. So while there are groups, it
+ * is also stored which violations have single alerts.
  */
 final class FiredViolations {
   private static final Logger LOG = LoggerFactory.getLogger(FiredViolations.class);
@@ -168,7 +168,8 @@ final class FiredViolations {
       WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get());
       List<WithdrawalSearch.Findings> groups = due.stream().map(entry -> entry.findings).toList();
       search =
-          CompletableFuture.supplyAsync(() -> next.whollyWithdrawn(groups), Thread::startVirtualThread);
+          CompletableFuture.supplyAsync(
+              () -> next.whollyWithdrawn(groups), Thread::startVirtualThread);
     }
   }
 

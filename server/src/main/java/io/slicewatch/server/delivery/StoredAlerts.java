@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** A destination's alerts of violations, kept in the verdict log for its next courier as deflated JSON. */
+/**
+ * A destination's alerts of violations, kept in the verdict log for its next courier as deflated
+ * JSON.
+ */
 final class StoredAlerts {
   /** With the most destinations, the log's 2 MiB of values still has room for their cursors. */
   private static final int MAX_BYTES = 8 << 10;
@@ -42,7 +45,10 @@ final class StoredAlerts {
     return Answer.JSON.readValue(json, Contents.class);
   }
 
-  /** Stores as many of the newest as fit, or nothing if there is no group. Returns false if the log cannot be reached. */
+  /**
+   * Stores as many of the newest as fit, or nothing if there is no group. Returns false if the log
+   * cannot be reached.
+   */
   boolean write(Contents all) {
     Contents kept = all;
     byte[] value = deflated(kept);

@@ -79,14 +79,15 @@ final class WithdrawalSearch {
     while (!open.isEmpty()) {
       findWitnesses(end);
       int share = Math.max(1, MOST_CANDIDATES / Math.max(1, open.size()));
-      new LinkedHashMap<>(open).forEach((findings, cursor) -> {
-        if (cursor >= findings.group.until()) {
-          withdrawn.add(findings.group);
-          open.remove(findings);
-        } else if (candidates.size() < MOST_CANDIDATES) {
-          readCandidates(findings, cursor, candidates.size() + share);
-        }
-      });
+      new LinkedHashMap<>(open)
+          .forEach((findings, cursor) -> {
+            if (cursor >= findings.group.until()) {
+              withdrawn.add(findings.group);
+              open.remove(findings);
+            } else if (candidates.size() < MOST_CANDIDATES) {
+              readCandidates(findings, cursor, candidates.size() + share);
+            }
+          });
     }
     return withdrawn;
   }
@@ -153,7 +154,8 @@ final class WithdrawalSearch {
   }
 
   private VerdictMessage.Page pageAt(long cursor) {
-    VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, Courier.SHARE_BYTES, 0));
+    VerdictMessage.Page page =
+        log.read(VerdictMessage.Read.inOrder(cursor, Courier.SHARE_BYTES, 0));
     if (page.next() <= cursor) {
       throw new IllegalStateException("the verdict log was read from a deposed primary");
     }

@@ -238,6 +238,7 @@ class AlertmanagerTest {
   }
 
   private Receiver newReceiver() {
-    return Receiver.of(CourierTest.destination("alertmanager", server, ""), log, "c", "http://node");
+    return Receiver.of(
+        CourierTest.destination("alertmanager", server, ""), log, "c", "http://node");
   }
 }

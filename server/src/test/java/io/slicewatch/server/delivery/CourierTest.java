@@ -110,7 +110,8 @@ class CourierTest {
     while (DeliveryProgress.fromBytes(log.get(Destination.key("d"))).cursor() < 3) {
       Thread.sleep(20);
     }
-    assertThat(DeliveryProgress.fromBytes(log.get(Destination.key("d"))).undelivered()).contains("cannot be read");
+    assertThat(DeliveryProgress.fromBytes(log.get(Destination.key("d"))).undelivered())
+        .contains("cannot be read");
   }
 
   @Test
