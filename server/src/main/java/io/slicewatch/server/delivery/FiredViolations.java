@@ -81,7 +81,7 @@ final class FiredViolations {
     if (destination.topic() == Destination.Topic.VIOLATIONS) {
       StoredAlerts.Contents earlier = stored.read();
       earlier.groups().forEach(group -> entries.put(group.key(), new Entry(group, true)));
-      earlier.singles().forEach(prefix -> remindersLeftBySingle.put(prefix, REMINDERS_KEPT));
+      earlier.singles().forEach(suffix -> remindersLeftBySingle.put(suffix, REMINDERS_KEPT));
     }
   }
 
@@ -91,7 +91,7 @@ final class FiredViolations {
       isStored &= entries.put(group.key(), new Entry(group, false)) != null;
     }
     for (VerdictId single : singles) {
-      boolean wasKnown = remindersLeftBySingle.put(prefixOf(single), REMINDERS_KEPT) != null;
+      boolean wasKnown = remindersLeftBySingle.put(suffixOf(single), REMINDERS_KEPT) != null;
       isStored &= wasKnown || entries.isEmpty();
     }
     if (!groups.isEmpty() || !singles.isEmpty()) {
@@ -101,11 +101,11 @@ final class FiredViolations {
 
   /** Whether this courier or an earlier one is known to have fired a violation by itself. */
   boolean mayHaveOwnAlert(VerdictId violation) {
-    return remindersLeftBySingle.containsKey(prefixOf(violation));
+    return remindersLeftBySingle.containsKey(suffixOf(violation));
   }
 
-  private static int prefixOf(VerdictId id) {
-    return (int) (id.high() >>> 40);
+  private static int suffixOf(VerdictId id) {
+    return (int) id.low() & 0xFF_FFFF;
   }
 
   /** Notes a withdrawal in the page at a cursor. */
@@ -180,7 +180,8 @@ final class FiredViolations {
           search == null ? List.of() : search.get(waitMs, TimeUnit.MILLISECONDS);
       search = null;
       for (GroupedAlert group : found) {
-        if (entries.get(group.key()) instanceof Entry entry) {
+        Entry entry = entries.get(group.key());
+        if (entry != null) {
           entry.hasEnded = true;
         }
       }

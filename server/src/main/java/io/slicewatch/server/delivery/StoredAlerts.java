@@ -20,7 +20,7 @@ final class StoredAlerts {
   /**
    * What may be firing, oldest first.
    *
-   * @param singles the first 24 bits of the IDs of violations that have alerts of their own
+   * @param singles the last 24 bits of the IDs of violations that have alerts of their own
    */
   record Contents(List<GroupedAlert> groups, List<Integer> singles) {}
 

@@ -158,9 +158,9 @@ class AlertmanagerTest {
     send("rule", 0, 2005);
 
     withdraw(IntStream.range(0, 2004));
-    remindUntilGroupsAre();
+    remindUntilGroupsAre(2005);
 
-    assertThat(firing).as("the last violation").hasSize(1);
+    assertThat(firing).as("the last violation's old alert, and its new group").hasSize(2);
   }
 
   @Test
