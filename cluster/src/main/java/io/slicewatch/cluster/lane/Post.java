@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.Sources;
+import static java.util.Comparator.comparingLong;
+import java.util.function.ToLongFunction;
 import static java.util.stream.Collectors.toMap;
 import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +13,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,12 +117,7 @@ public record Post(
    * @param maxDelayNs how long after an event its post may reach a node
    * @param errorNs how wrong the times may be, either way
    */
-  public record Batching(long maxDelayNs, long errorNs) {
-    /** How far back from its post's arrival an event's bound may reach, if its clock is slow too. */
-    long reachNs() {
-      return maxDelayNs + 2 * errorNs;
-    }
-  }
+  public record Batching(long maxDelayNs, long errorNs) {}
 
   /** Who chose a part's incarnation and sequence numbers. */
   public enum Numbering {
@@ -178,6 +178,19 @@ public record Post(
     Part numbered(long newIncarnation, long newFirstSequence) {
       return new Part(source, numbering, newIncarnation, newFirstSequence, ownTimes, lines);
     }
+
+    /**
+     * For events that may come from many producers, so that the lines' order says nothing of
+     * theirs. Each is placed by its time and tag alone, and races with those that it is close to.
+     */
+    Part unordered(ToLongFunction<Line> timeNs) {
+      List<Line> byTime =
+          lines.stream()
+              .sorted(comparingLong(line -> Math.max(timeNs.applyAsLong(line), line.tagNs + 1)))
+              .toList();
+      return new Part(
+          source, numbering, Sources.unordered(incarnation), firstSequence, ownTimes, byTime);
+    }
   }
 
   /**
@@ -198,7 +211,8 @@ public record Post(
     "lost",
     "traceOffset",
     "offset",
-    "length"
+    "length",
+    "tagGiver"
   })
   public record Line(
       int number,
@@ -208,7 +222,21 @@ public record Post(
       boolean lost,
       int traceOffset,
       int offset,
-      int length) {}
+      int length,
+      long tagGiver) {
+    /** An event with no tag, or one that is only a time. */
+    public Line(
+        int number,
+        int schema,
+        long timeNs,
+        long tagNs,
+        boolean lost,
+        int traceOffset,
+        int offset,
+        int length) {
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+    }
+  }
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
     return new Post(schemas, newParts, values, newArrival, relay, loan, batching);
@@ -222,15 +250,21 @@ public record Post(
     return new Post(schemas, parts, values, arrival, relay, loan, newBatching);
   }
 
-  /**
-   * By declared type, how long before the post's arrival its sender's events may have happened. It
-   * is empty for a post that nobody waits for, or that has a promise.
-   */
+  /** How far back from the post's arrival an event's bound may reach, if its clock is slow too. */
+  long reachNs() {
+    return batching == null ? 0 : batching.maxDelayNs + 2 * batching.errorNs;
+  }
+
+  /** {@link #reachNs} for each declared type. It is empty for a post that has no arrival. */
   Map<String, Long> delayNsByType() {
-    long delayNs = batching == null ? 0 : batching.reachNs();
     return schemas.stream()
         .filter(schema -> arrival != null && !schema.fields().isEmpty())
-        .collect(toMap(EventSchema::name, _ -> delayNs, Math::max, TreeMap::new));
+        .collect(toMap(EventSchema::name, _ -> reachNs(), Math::max, TreeMap::new));
+  }
+
+  /** Whether any line has a time of its own, and no promise. */
+  boolean hasBatchedTimes() {
+    return earliestBatchedNs() != Long.MAX_VALUE;
   }
 
   /** The earliest that a line with a time but no promise may have happened, or the greatest long. */
@@ -278,14 +312,14 @@ public record Post(
    * @param repeated the events that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
-   * @param tagNs a signed causal tag for what follows these events
+   * @param tag a causal tag for what follows these events
    * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */
   public record Taken(
       int repeated,
       boolean repeatsMayBeRefused,
       Map<Integer, DropReason> refused,
-      long tagNs,
+      Tag tag,
       long answerAtNs)
       implements LaneMessage {}
 

@@ -252,7 +252,9 @@ final class Primary implements ClientListener {
   }
 
   private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
-    senderDelays.stated(forward.post().delayNsByType());
+    if (!forward.refused()) {
+      senderDelays.stated(forward.post().delayNsByType());
+    }
     int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
     LaneMessage answer =
         forward.change() < change
