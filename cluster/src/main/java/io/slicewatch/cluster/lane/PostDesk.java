@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;

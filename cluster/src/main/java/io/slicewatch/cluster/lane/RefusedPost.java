@@ -264,7 +264,7 @@ final class RefusedPost {
         line.lost()
             ? 0
             : Hashing.komihash5_0().hashBytesToLong(bytes, line.offset(), line.length()) | 1;
-    long ownNs = part.ownTimes() == null ? Post.ABSENT : line.timeNs();
+    long ownNs = part.ownTimes() == null && post.batching() == null ? Post.ABSENT : line.timeNs();
     return new Event(part.source(), schema.name(), keysOf(schema, line, bytes), values, ownNs);
   }
 
