@@ -1,15 +1,13 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.Sources;
-import static java.util.Comparator.comparingLong;
-import java.util.function.ToLongFunction;
-import static java.util.stream.Collectors.toMap;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toMap;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
@@ -18,6 +16,8 @@ import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,7 +267,9 @@ public record Post(
     return earliestBatchedNs() != Long.MAX_VALUE;
   }
 
-  /** The earliest that a line with a time but no promise may have happened, or the greatest long. */
+  /**
+   * The earliest that a line with a time but no promise may have happened, or the greatest long.
+   */
   long earliestBatchedNs() {
     if (batching == null) {
       return Long.MAX_VALUE;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -311,7 +311,8 @@ public final class PostDesk implements Actor {
     Post post = submit.post();
     if (first.numbering() != Post.Numbering.CLIENT) {
       Post.Loan had = before == null ? null : before.forward.post().loan();
-      Post.Loan loan = had != null ? had : borrow(Math.min(arrival.earliestNs(), post.earliestBatchedNs()));
+      Post.Loan loan =
+          had != null ? had : borrow(Math.min(arrival.earliestNs(), post.earliestBatchedNs()));
       post = post.with(loan);
       if (first.numbering() == Post.Numbering.NODE) {
         parts =
@@ -400,7 +401,9 @@ public final class PostDesk implements Actor {
   /** The next sender of these types may have any of those lanes. */
   private void announceDelays(Map<String, Long> delayNsByType) {
     Map<String, Long> longer = new TreeMap<>(delayNsByType);
-    longer.entrySet().removeIf(each -> each.getValue() <= announcedDelaysNs.getOrDefault(each.getKey(), -1L));
+    longer
+        .entrySet()
+        .removeIf(each -> each.getValue() <= announcedDelaysNs.getOrDefault(each.getKey(), -1L));
     if (!longer.isEmpty()) {
       announcedDelaysNs.putAll(longer);
       postLanes().forEach(lane -> context.send(lane.primary(), new Post.ExpectDelays(longer)));

@@ -1,13 +1,14 @@
 package io.slicewatch.cluster.lane;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.TreeMap;
+import static java.util.stream.Collectors.toList;
+
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * Makes trouble that could have kept posts out a gap, without keys, for all the posted types.
@@ -35,7 +36,8 @@ final class PostTrouble {
   private final SenderDelays delays;
   private long lastPostNs;
 
-  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types, SenderDelays delays) {
+  PostTrouble(
+      ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types, SenderDelays delays) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;

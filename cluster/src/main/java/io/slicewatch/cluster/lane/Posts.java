@@ -281,7 +281,8 @@ final class Posts {
     if (part.source().isEmpty() && part.numbering() != Post.Numbering.CLIENT) {
       return part.unordered(stamps::timeNs);
     }
-    long own = Hashing.komihash5_0().hashLongLongToLong(part.incarnation(), Post.hash(part.source()));
+    long own =
+        Hashing.komihash5_0().hashLongLongToLong(part.incarnation(), Post.hash(part.source()));
     return part.source().equals(first.source()) ? part : part.numbered(own, part.firstSequence());
   }
 

@@ -137,8 +137,7 @@ final class EventRoutes {
   }
 
   private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
-    PostedEvents events =
-        new PostedEvents(body, rules.posted, options);
+    PostedEvents events = new PostedEvents(body, rules.posted, options);
     if (options.ownTimes() != null || options.types() != null) {
       declareTypes(events, options.types(), rules);
     }

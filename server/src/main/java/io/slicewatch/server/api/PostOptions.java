@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,6 +11,7 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,8 @@ record PostOptions(
     boolean isTimed = ownTimes || isBatched;
     require(!isBatched || !ownTimes, "max_delay_ms is for a post without promise or close");
     require(
-        !isBatched || errorNs <= Protocol.MAX_ERROR_NS, "with max_delay_ms, error_ms is at most 1000");
+        !isBatched || errorNs <= Protocol.MAX_ERROR_NS,
+        "with max_delay_ms, error_ms is at most 1000");
     require(types == null || isTimed, "types goes with max_delay_ms, promise or close");
     require(
         call.parameter("error_ms") == null || isTimed,
@@ -145,9 +146,8 @@ record PostOptions(
       long hash = key == null ? 0 : Post.hash(key + "\n" + firstSource);
       long first =
           key == null ? 0 : Hashing.komihash5_0().hashBytesToLong(body) >>> BODY_HASH_SHIFT;
-      linesBySource
-          .forEach(
-              (name, lines) -> parts.add(new Post.Part(name, numbering, hash, first, null, lines)));
+      linesBySource.forEach(
+          (name, lines) -> parts.add(new Post.Part(name, numbering, hash, first, null, lines)));
     }
     return new Post(events.schemas(), parts, events.values(), null).with(batching);
   }
