@@ -18,7 +18,7 @@ final class Stamps {
     this.firstNs = firstNs;
     this.earliestNs = Math.min(earliestNs, firstNs);
     this.latestNs = latestNs;
-    this.mayBeLate = mayBeLate;
+    this.mayBeLate = mayBeLate || post.hasBatchedTimes();
     this.timesNs = new long[post.size()];
     post.parts()
         .forEach(part -> part.lines().forEach(line -> timesNs[line.number()] = line.tagNs() + 1));
@@ -40,8 +40,9 @@ final class Stamps {
     return mayBeLate;
   }
 
+  /** A line's stamp, or the time that it has by {@link Post.Batching}. */
   long timeNs(Post.Line line) {
-    return timesNs[line.number()];
+    return line.timeNs() != Post.ABSENT ? line.timeNs() : timesNs[line.number()];
   }
 
   /** The early bound of an event at {@link #firstNs}. */

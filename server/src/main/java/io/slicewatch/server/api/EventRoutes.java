@@ -19,6 +19,7 @@ import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class EventRoutes {
       int lost,
       @Nullable List<Refusal> refused,
       @Nullable Long nextSequence,
+      @Nullable String time,
       @Nullable String tag) {}
 
   /** One try at a request, by the declarations that the node has. */
@@ -116,8 +118,8 @@ final class EventRoutes {
       }
       throw refusal;
     }
-    if (events.size() == 0 && options.ownTimes() == null) {
-      return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
+    if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
+      return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null, null));
     }
     Message reply =
         passOn(call, options, rules, submission(call, options, events, rules.change(), again));
@@ -135,9 +137,8 @@ final class EventRoutes {
   }
 
   private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
-    PostedEvents events =
-        new PostedEvents(body, rules.posted, options.source(), options.ownTimes() != null);
-    if (options.ownTimes() != null) {
+    PostedEvents events = new PostedEvents(body, rules.posted, options);
+    if (options.ownTimes() != null || options.types() != null) {
       declareTypes(events, options.types(), rules);
     }
     return events;
@@ -231,7 +232,7 @@ final class EventRoutes {
                   + " Go on with a new incarnation, or a new Idempotency-Key");
       case KEY_REUSED -> {
         String error = "this Idempotency-Key was used for another body, so nothing was taken";
-        yield Answer.json(422, new Outcome(error, 0, 0, 0, 0, null, null, null));
+        yield Answer.json(422, new Outcome(error, 0, 0, 0, 0, null, null, null, null));
       }
     };
   }
@@ -263,7 +264,8 @@ final class EventRoutes {
             events.lost(),
             refused.isEmpty() ? null : refused,
             nextSequence,
-            Words.time(taken.tagNs())));
+            Words.time(taken.tag().timeNs()),
+            Tags.format(taken.tag())));
   }
 
   private static void declareTypes(
