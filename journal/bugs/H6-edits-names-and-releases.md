@@ -17,4 +17,4 @@ test of their own. The four reproductions on real processes passed once each.
 
 **Cost.** A copy that is several changes behind may compile a program again. Not measured.
 
-**Left.** Retired versions are still compiled, at about 5 KB each, so the heap grows slowly with the number of edits.
+**Later.** Another holder of old programs came in unnoticed, and retired versions were far larger than thought: [W5](W5-edits-fill-the-heap.md).

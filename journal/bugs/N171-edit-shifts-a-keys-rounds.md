@@ -1,6 +1,6 @@
 # N171: after an edit a key's rounds are out of step, and what breaks both texts gets no verdict
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the fix of [V37](V37-handing-keys-to-a-new-text.md) with a fuzzer and on real nodes. Release baf7057 has it too.
 
@@ -29,9 +29,5 @@ text at a step that keeps it. `EditsUnderGapsTest.instancesLingerAlikeUnderGapsH
 **Cost.** A replaced text runs for longer: by the new text's longest quiet stay, and for ever for the keys that were live if that has no bound. A busy key of a rule with fixed windows keeps it running, as the
 promise allows. Such a key may get a suspect of the old text beside a verdict of the new one. `--fresh` avoids both. Snapshots may name the added states.
 
-**Left.** Of 2,500 seeds of random rules, each with up to eight edits, 14 still have such a step, all in rules with parents. In rules with one level 1 of 5,000 has.
-
-- An instance that ends in a state that a child can be in does not rest. Lines cannot tell a parent from a child, and a resting child would keep a live parent from being copied, which loses true violations.
-  `EditsKeepTheirPromiseTest.soIsAKeyWhoseOldInstanceEndedInAStateThatChildrenShare` is expected to fail.
-- A failing timer that starts itself again fails once more and ends, if the new text is sure to forget the key. The key has just been reported. To go on would make suspects for ever of an edit that was meant to end them. Seed 4261 shows it.
-- A text with over 511 states has no room for the copies, and keys that differ between the texts cannot be compared.
+**Later.** An instance that ends in a state that a child can be in cannot rest, nor can one of a text with over 511 states. Such an edit now needs `--fresh` ([W25](W25-edits-that-need-fresh.md)).
+A failing timer that starts itself again is [N640](N640-repeating-timer-after-an-edit.md).

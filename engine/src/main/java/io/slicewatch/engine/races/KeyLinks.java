@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -56,17 +57,19 @@ final class KeyLinks {
   /** By the ID of a key set, how many links the block has of it. */
   int[] countByKeySet = {};
 
-  private final Program program;
+  private final Engine engine;
+ private final Program program;
   private final long firstTop;
   private final long topSpan;
   private final @Nullable Plan[] plans;
   private final List<KeySet> keySets = new ArrayList<>();
   private long[] hashByField = {};
 
-  KeyLinks(Program program, PositionRange range) {
-    this.program = program;
-    this.firstTop = range.first() >>> Integer.SIZE;
-    this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
+  KeyLinks(Engine engine) {
+ this.engine = engine;
+ this.program = engine.program();
+    this.firstTop = engine.range().first() >>> Integer.SIZE;
+    this.topSpan = (engine.range().last() >>> Integer.SIZE) - firstTop;
     this.plans = new Plan[program.types().size()];
   }
 
@@ -169,9 +172,10 @@ final class KeyLinks {
     return plan;
   }
 
-  /** The parameters that a route has in common with each of its rule's, itself included. */
-  private static int[] sharedMasks(Route route) {
+  /** The parameters that a route has in common with each of its rule's, until that stops. */
+  private int[] sharedMasks(Route route) {
     return route.rule().routes().stream()
+        .filter(_ -> engine.cutNs(route.rule().index()) < route.rule().untilNs())
         .mapToInt(other -> other.mask() & route.mask())
         .distinct()
         .toArray();

@@ -155,7 +155,7 @@ public final class Races implements Lookahead, VerdictSink {
       return resumed.getAsLong();
     }
     chains =
-        chains != null ? chains : new KeyChains(new KeyLinks(engine.program(), engine.range()));
+        chains != null ? chains : new KeyChains(new KeyLinks(engine));
     chains.link(around);
     Slices slices = new Slices(chains, engine.program(), engine.sources());
     RaceSearch search =
@@ -377,8 +377,6 @@ public final class Races implements Lookahead, VerdictSink {
   private void tidy(RuleRaces races, long cutNs) {
     if (races.isEmpty()) {
       return;
-    } else if (cutNs >= races.rule().untilNs()) {
-      races.clear();
     }
     races.failures.clear();
     if (races.heldBack.size() > 0 && engine.gaps().holdsNothing(races.rule().index())) {
@@ -475,7 +473,10 @@ public final class Races implements Lookahead, VerdictSink {
     Arrays.fill(awaitedNs, Math.min(known, rules), rules, Long.MIN_VALUE);
     for (int rule = 0; rule < rules; rule++) {
       RuleRaces races = byRule[rule];
-      if (races != null) {
+      if (races != null && engine.cutNs(rule) >= program.rule(rule).untilNs()) {
+        races.clear();
+        byRule[rule] = null;
+      } else if (races != null) {
         races.follow(program.rule(rule));
       }
     }

@@ -44,7 +44,7 @@ final class MemoryLog implements VerdictLog {
     LockSupport.parkNanos(offsets.isEmpty() ? read.waitNs() : 0);
     List<byte[]> page = offsets.stream().map(offset -> batches.get(offset.intValue())).toList();
     long next = from + offsets.size();
-    return new Page(from, next, end, page, offsets, next, firstKept);
+    return new Page(from, next, end, page, offsets, next, firstKept, Map.of());
   }
 
   @Override

@@ -1,0 +1,24 @@
+# W3: a runaway rule stalled the lanes, outlived its removal, and pushed out other rules' verdicts
+
+State: fixed
+
+**Found by** a model that used the product with its defaults, and wrote `after 1ms` for `after 1m` in a rule with 2,000 keys.
+
+**How it showed.** Another team's posts were refused. The rule went on for minutes after `rules remove` had returned. With `--max-size 64m`, the other team's violations left the log before they were delivered.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| A rule that was interrupted did not slow intake until it was 30 s behind. One that `Storms` had put on short steps was never interrupted, so the lanes moved at its pace | Every kind of storm is excused alike. A rule that is being removed is excused however far behind it is, since the removal needs the lanes' time to move on |
+| A removed rule judged everything up to its removal | It gets an [earlier stop](../early-stops.md) |
+| A change of rules first finished all that an interrupted rule had been given | Not for a removed rule |
+| The log could lose only its start | The quiet rules' verdicts are [copied forward](../sharing-the-verdict-log.md) |
+| A destination's backlog spelt out whichever verdicts came first | A rule that wants room takes it from the longest pile |
+
+**Tests.** `RunawayRuleTest`, in which another rule's violation comes both meanwhile and afterwards. `EarlyStopsTest`, the two cases of `VerdictLogTest` in which a storm makes room, and `BacklogTest.stormsThatFillTheRoom...`.
+On three real nodes the other rule had no refusal and all ten alerts, and the removal took 2 s.
+
+`WaitingVerdictsTest` demanded every verdict of a runaway up to its removal. It now replaces the rule in place of removing it, and demands the same.
+
+**Left.** Rules have no shares of CPU, and none is suspended. A runaway that nobody removes slows intake for all once it is 30 s behind, and holds up its shards' checkpoints.

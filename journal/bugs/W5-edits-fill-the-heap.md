@@ -1,0 +1,27 @@
+# W5: a dozen edits ran a node out of heap
+
+State: fixed
+
+**Found by** a model that stress-tested real processes. [H6](H6-edits-names-and-releases.md) had been marked fixed with no test of the whole.
+
+**How it showed.** Twelve edits of 20 rules killed nodes of 512m, and so did seven edits beside 3,000 rules at 1g. A heap dump after nine edits had 73 MB live, of which ten programs held 62.
+
+| Cause | Fix |
+|---|---|
+| `SpillingMap` kept the program that it was made with, and each version that had met a race had one. So every edit pinned a program | It keeps only the hasher |
+| Each program compiled every version there had ever been. A replaced one gains lines with each later edit until it retires, so the ninth program alone was 15 MB, and not the 5 KB a version that H6 gave | Lines are spliced and compiled when they are first asked for (`SplicedRule`, `Route`) |
+| Each engine analysed the races of every stopped version again at each change | Stopped versions are left out of races, and what was kept for them is freed |
+| Versions retired every 10 s, but not while a change was pending. In a run of edits they piled up, each with more lines | Each change of rules also retires what has drained |
+| A late event with an ancient time started a run for every stopped version | Only for those that were running at its time |
+
+| Not used | Why |
+|---|---|
+| Sharing stopped versions between programs | A version leads to its event types, and those to all of that program's routes |
+| One spliced line for all the periods in which it applies | It would renumber lines that stored state was made with |
+| Forgetting stopped versions | A replay needs them until every checkpoint is past them, and a withdrawal for as long as their violations are stored. Their indexes are in every snapshot |
+
+**Test.** `EditsAndMemoryTest` edits ten rules 34 times on a simulated cluster. It counts the programs that survive a collection, whatever holds them, and measures the heap. With only the second fix it found ten programs where two are allowed.
+
+**Cost.** A shard compiles a version's lines on its own thread, at its first event after a change. Not timed.
+
+**Left.** The history still has each version's parsed text and its times: about 10 KB on each node, measured for a sliding window. So 10,000 changed rules take 100 MB of heap.
