@@ -38,3 +38,10 @@ State: fixed
 **Tests.** `ForeignFeedsTest`, and `KafkaTest.aSourceThatMayBeDataStopsTheCommandAndLosesNothing`. Their traces have a true violation too.
 
 **Cost.** A command line for foreign JSON with such a member needs one more option. One record with such a member stops `kafka`, which is a gap if nobody acts within the source wait. A column that is really called `none` cannot be the source.
+
+I expected the holding back to slow a newest-first file, but it takes about as long as the other. The old times include printing its false violations. These are seconds for `check` on 5 million lines, run alternately on four cores of a busy machine:
+
+| File | 8f41992a | Now |
+|---|---|---|
+| Oldest first | 2.35, 2.29, 1.96 | 1.75, 2.33, 2.11 |
+| The same lines, newest first | 6.89, 6.63, 6.52, with wrong verdicts | 2.91, 2.15, 2.15, with the verdicts of the other |
