@@ -39,29 +39,7 @@ public record TraceOptions(
       @Nullable String sourceColumn,
       Times.@Nullable Unit timeUnit,
       @Nullable ZoneId zone) {
-    this(eventColumn, timeColumn, sourceColumn, null, null, timeUnit, zone, false);
-  }
-
-  /** Options that say nothing of a file's order. */
-  public TraceOptions(
-      String eventColumn,
-      String timeColumn,
-      @Nullable String sourceColumn,
-      @Nullable String afterColumn,
-      @Nullable String lostColumn,
-      Times.@Nullable Unit timeUnit,
-      @Nullable ZoneId zone,
-      boolean exactKeys) {
-    this(
-        eventColumn,
-        timeColumn,
-        sourceColumn,
-        afterColumn,
-        lostColumn,
-        timeUnit,
-        zone,
-        exactKeys,
-        null);
+    this(eventColumn, timeColumn, sourceColumn, null, null, timeUnit, zone, false, null);
   }
 
   @Nullable String columnFor(Meaning meaning) {

@@ -136,7 +136,7 @@ class ForeignFeedsTest {
   }
 
   private static TraceOptions byType(@Nullable String source, @Nullable String after) {
-    return new TraceOptions("type", "time", source, after, null, null, null, false);
+    return new TraceOptions("type", "time", source, after, null, null, null, false, null);
   }
 
   private List<String> violations(List<String> lines, TraceOptions options) {

@@ -40,7 +40,7 @@ class SavedFilesTest {
   @Test
   void optionsGiveColumnsTheirMeaningAndMustNameOnesThatExist() {
     TraceOptions named =
-        new TraceOptions("event", "time", "by", "cause", "gone", null, null, false);
+        new TraceOptions("event", "time", "by", "cause", "gone", null, null, false, null);
     String table = "event,time,id,by,cause,Gone\n" + ROW + "a,web,2027-01-04T11:00:00Z,yes";
 
     Reading reading = read(table, named);
@@ -84,7 +84,7 @@ class SavedFilesTest {
           """)
   void keysThatAnExportHasChangedAreRefusedUnlessTheyAreMeant(String cell, String cause) {
     String table = HEADER + ROW + cell + "\n" + ROW + "17\n";
-    TraceOptions exact = new TraceOptions("event", "time", null, null, null, null, null, true);
+    TraceOptions exact = new TraceOptions("event", "time", null, null, null, null, null, true, null);
 
     assertThatThrownBy(() -> read(table))
         .hasMessageStartingWith("line 2: field 'id'")

@@ -242,7 +242,7 @@ final class ClientRelay {
     long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
     List<String> types =
         Stream.concat(header.events().stream(), folder.markedTypes().stream()).distinct().toList();
-    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null, home);
+    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null, home, null);
   }
 
   /** Returns whether the cluster is at the batch's end. */

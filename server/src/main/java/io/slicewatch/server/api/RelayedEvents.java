@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayedEvents {
   /** The members that the Python and Node emitters write, which no field can be named like. */
   private static final TraceOptions EMITTER_LAYOUT =
-      new TraceOptions("@event", "@time", "@source", "@after", "@lost", null, null, false);
+      new TraceOptions("@event", "@time", "@source", "@after", "@lost", null, null, false, null);
 
   /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
   private static final int RECORDS_THAT_PROMISE = 64;

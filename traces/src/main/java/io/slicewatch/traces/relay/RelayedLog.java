@@ -43,19 +43,6 @@ public record RelayedLog(
     this(name, incarnation, types, layout, delayNs, host, oneProducer, null, null);
   }
 
-  /** A log whose records are not followed. */
-  public RelayedLog(
-      String name,
-      long incarnation,
-      @Nullable List<String> types,
-      @Nullable TraceOptions layout,
-      long delayNs,
-      @Nullable String host,
-      @Nullable Boolean oneProducer,
-      @Nullable String home) {
-    this(name, incarnation, types, layout, delayNs, host, oneProducer, home, null);
-  }
-
   /** JSON can spell half of a character, which the cluster could not store and find again. */
   public RelayedLog {
     if (name != null) {
