@@ -14,8 +14,11 @@ public final class EventBlock {
   /** The event was dropped. Its type, keys and time are known, and its other fields are not. */
   public static final int LOST = 1;
 
-  /** The event was refused as late. It is placed after the time that it really had. */
+  /** The event was refused. If the time that it really had has been judged, it is placed later. */
   public static final int LATE = 2;
+
+  /** Both flags: the event was refused, and none of its error bound has been judged. */
+  public static final int REFUSED_IN_TIME = LOST | LATE;
 
   /** The size of a W3C trace ID. */
   public static final int TRACE_ID_BYTES = 16;
@@ -191,6 +194,11 @@ public final class EventBlock {
   /** Returns the effective time, which for a late event is before {@link #timeNs}. */
   public long originalTimeNs(int event) {
     return (flags[event] & LATE) != 0 ? originalTimesNs[event] : timesNs[event];
+  }
+
+  /** Returns whether a late event is placed after its own time. */
+  public boolean isOutOfPlace(int event) {
+    return (flags[event] & LATE) != 0 && originalTimesNs[event] != timesNs[event];
   }
 
   /** Returns the earliest time at which an event can truly have happened. */

@@ -304,6 +304,26 @@ class PostedTimesTest {
         .noneMatch(Verdict::isViolation);
   }
 
+  /** Both sources' times are right to 50 ms. */
+  @ParameterizedTest
+  @CsvSource({"20, false", "110, false", "130, true", "160, true"})
+  void aRefusedEventRacesWithADeadlineAndWithdrawsNothing(long lateMs, boolean isViolation) {
+    long heldNs = nowNs() + 500 * MS;
+    long capturedNs = heldNs + (5000 + lateMs) * MS;
+    List<String> types = List.of("capture");
+    Posted holds = new Posted(RULES).line("auth", "hold", "a", heldNs, Post.ABSENT, false);
+    holds.line("auth", "hold", "planted", heldNs, Post.ABSENT, false);
+    post(0, holds.as(Post.Numbering.CLIENT, 2, 0, new Post.OwnTimes(50 * MS, Post.ABSENT, true)));
+    Post.OwnTimes times = new Post.OwnTimes(50 * MS, capturedNs - MS, false, types);
+    run(5500);
+    Posted capture = new Posted(RULES).line("pay", "capture", "a", capturedNs, Post.ABSENT, true);
+    refuse(0, capture.as(Post.Numbering.CLIENT, 1, 0, times));
+    run(8000);
+
+    assertThat(violations()).contains("planted not captured").hasSize(isViolation ? 2 : 1);
+    assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
+  }
+
   @Test
   void aRefusedBacklogOfASilentSourceKeepsItsSilenceInDoubt() {
     post(0, promise(nowNs(), false));

@@ -142,7 +142,7 @@ final class EntryRouter implements LaneRecords {
     router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
     route(
         declarations(source).plans[event.schemaIndex()],
-        EventBlock.LATE,
+        event.isInTime() ? EventBlock.REFUSED_IN_TIME : EventBlock.LATE,
         event.placeNs(),
         event.originalNs(),
         numberOf(source),

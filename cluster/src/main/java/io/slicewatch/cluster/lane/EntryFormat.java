@@ -21,6 +21,10 @@ final class EntryFormat {
   private static final int GAP = 4;
   private static final int FRONTIER = 5;
 
+  // The flags of a refused event.
+  private static final int WAS_EVENT = 1;
+  private static final int IN_TIME = 2;
+
   private EntryFormat() {}
 
   /** Builds one entry after another. */
@@ -63,7 +67,7 @@ final class EntryFormat {
     @Override
     public void refused(int ref, RefusedEvent event) {
       begin(REFUSED, ref, event.sequence());
-      out.writeByte(event.wasEvent() ? 1 : 0);
+      out.writeByte((event.wasEvent() ? WAS_EVENT : 0) | (event.isInTime() ? IN_TIME : 0));
       out.writeLong(event.placeNs());
       out.writeLong(event.originalNs());
       out.writeVarint(event.earlyNs());
@@ -143,13 +147,13 @@ final class EntryFormat {
 
   private static RefusedEvent readRefused(ByteReader in, int version) {
     long sequence = in.readVarint();
-    boolean wasEvent = in.readByte() != 0;
+    int flags = in.readByte();
     long placeNs = in.readLong();
     long originalNs = in.readLong();
     long earlyNs = version < FIRST_WITH_BOUNDS ? 0 : in.readVarint();
     long lateNs = version < FIRST_WITH_TWO_BOUNDS ? earlyNs : in.readVarint();
     return new RefusedEvent(
-        sequence, wasEvent, placeNs, originalNs, earlyNs, lateNs, in.readCount(), in.readBytes());
+        sequence, (flags & WAS_EVENT) != 0, (flags & IN_TIME) != 0, placeNs, originalNs, earlyNs, lateNs, in.readCount(), in.readBytes());
   }
 
   private static LaneFrontier readFrontier(ByteReader in) {

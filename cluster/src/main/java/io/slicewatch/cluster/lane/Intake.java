@@ -392,9 +392,10 @@ final class Intake {
     reserve(cursor.valuesLength());
     byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));
     long placeNs = Math.max(openNs, originalNs);
+    boolean isInTime = reason != DropReason.LATE && originalNs - earlyNs >= openNs;
     draft.refused(
         source.ref(),
-        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, earlyNs, lateNs, schema, keys));
+        new RefusedEvent(sequence, wasEvent, isInTime, placeNs, originalNs, earlyNs, lateNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }

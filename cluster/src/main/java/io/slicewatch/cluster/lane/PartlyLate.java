@@ -43,7 +43,8 @@ final class PartlyLate {
           LaneSource.PASSING,
           new RefusedEvent(
               event.sequence,
-              false,
+              /* wasEvent= */ false,
+              /* isInTime= */ false,
               event.untilNs + 1,
               event.untilNs - errorNs,
               errorNs,

@@ -1,9 +1,10 @@
 package io.slicewatch.cluster.lane;
 
 /**
- * A record that came too late or too early to keep its time.
+ * A record that was not accepted: it came too late or too early, or its post was wrong.
  *
  * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
+ * @param isInTime whether no time at which it may have happened has been judged
  * @param placeNs its place in time, after the frontier of every rule that uses its type
  * @param originalNs when it happened, which is no later
  * @param earlyNs how much earlier than that it may truly have happened
@@ -13,6 +14,7 @@ package io.slicewatch.cluster.lane;
 public record RefusedEvent(
     long sequence,
     boolean wasEvent,
+    boolean isInTime,
     long placeNs,
     long originalNs,
     long earlyNs,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A refused post's events did happen, but the client may yet send them, mended. So the lane
  * holds their types' frontier for a moment. Events that come again in that time take the place of
  * the refused ones. The rest become a gap, with their keys where those could be read. They are
- * logged as refused and not as dropped, so that none counts twice if it comes later still.
+ * logged as refused and not as dropped, so that none counts twice if it comes later still. They race as drops do.
  *
  * <p>The log knows only the types that are waiting. After a failover those become a gap without
  * keys.
@@ -255,7 +255,7 @@ final class RefusedPosts {
       String type = entry.getKey().type();
       Span span = entry.getValue();
       intake.noteUse(type, span.fromNs());
-      long placeNs = Math.max(span.timeNs(), draft.state().frontier().ofType(type) + 1);
+      long openNs = draft.state().frontier().ofType(type) + 1;
       int schema = schemas.indexOf(span.schema());
       byte[] keys = requireNonNull(entry.getKey().keys()).array();
       for (int i = 0; i < span.count(); i++) {
@@ -264,7 +264,8 @@ final class RefusedPosts {
             new RefusedEvent(
                 sequence++,
                 true,
-                placeNs,
+                span.fromNs() >= openNs,
+                Math.max(span.timeNs(), openNs),
                 span.timeNs(),
                 span.earlyNs(),
                 span.lateNs(),

@@ -70,15 +70,14 @@ final class KeyLinks {
     this.plans = new Plan[program.types().size()];
   }
 
-  /** Links the events of a block that touch the range. Late ones are gaps, and are left out. */
+  /** Links the events of a block that touch the range. Those out of place are left out. */
   void link(EventBlock block) {
     count = 0;
     Arrays.fill(countByKeySet, 0);
     for (int event = 0; event < block.size(); event++) {
-      int flags = block.flags(event);
-      if ((flags & EventBlock.LATE) == 0) {
+      if (!block.isOutOfPlace(event)) {
         Plan plan = plan(block.type(event));
-        hashKeys(plan, block.bytes(event), block.offset(event), flags != 0);
+        hashKeys(plan, block.bytes(event), block.offset(event), block.flags(event) != 0);
         add(plan.keySets, event);
       }
     }

@@ -194,8 +194,7 @@ final class StoredTimes {
   /** Takes note of an event that the rule's rows have been given, after a cut. */
   void note(Route route, EventBlock block, int event, long cutNs) {
     int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
-    boolean isLate = (block.flags(event) & EventBlock.LATE) != 0;
-    if (errorNs > USUAL_ERROR_NS && storing.get(route.trigger()) && !isLate) {
+    if (errorNs > USUAL_ERROR_NS && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
       Binding binding = Binding.of(route, block, event);
       Map<Integer, Long> old = new TreeMap<>();
       Map<Integer, Long> latest = new TreeMap<>();
