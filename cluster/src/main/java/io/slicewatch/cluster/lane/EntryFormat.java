@@ -153,7 +153,15 @@ final class EntryFormat {
     long earlyNs = version < FIRST_WITH_BOUNDS ? 0 : in.readVarint();
     long lateNs = version < FIRST_WITH_TWO_BOUNDS ? earlyNs : in.readVarint();
     return new RefusedEvent(
-        sequence, (flags & WAS_EVENT) != 0, (flags & IN_TIME) != 0, placeNs, originalNs, earlyNs, lateNs, in.readCount(), in.readBytes());
+        sequence,
+        (flags & WAS_EVENT) != 0,
+        (flags & IN_TIME) != 0,
+        placeNs,
+        originalNs,
+        earlyNs,
+        lateNs,
+        in.readCount(),
+        in.readBytes());
   }
 
   private static LaneFrontier readFrontier(ByteReader in) {

@@ -395,7 +395,8 @@ final class Intake {
     boolean isInTime = reason != DropReason.LATE && originalNs - earlyNs >= openNs;
     draft.refused(
         source.ref(),
-        new RefusedEvent(sequence, wasEvent, isInTime, placeNs, originalNs, earlyNs, lateNs, schema, keys));
+        new RefusedEvent(
+            sequence, wasEvent, isInTime, placeNs, originalNs, earlyNs, lateNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }

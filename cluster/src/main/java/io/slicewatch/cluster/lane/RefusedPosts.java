@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A refused post's events did happen, but the client may yet send them, mended. So the lane
  * holds their types' frontier for a moment. Events that come again in that time take the place of
  * the refused ones. The rest become a gap, with their keys where those could be read. They are
- * logged as refused and not as dropped, so that none counts twice if it comes later still. They race as drops do.
+ * logged as refused and not as dropped, so that none counts twice if it comes later still. They
+ * race as drops do.
  *
  * <p>The log knows only the types that are waiting. After a failover those become a gap without
  * keys.

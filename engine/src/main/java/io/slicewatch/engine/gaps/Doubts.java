@@ -165,7 +165,9 @@ public final class Doubts implements GapHooks {
     boolean isWriter = tracker.cases.shape().isWriter(route.trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       // A source that was waited for had promised that nothing happened before its gap.
-      boolean wasAwaited = block.flags(event) == EventBlock.REFUSED_IN_TIME || tracker.cases.timeline.isInSilenceOfItsSource(drop);
+      boolean wasAwaited =
+          block.flags(event) == EventBlock.REFUSED_IN_TIME
+              || tracker.cases.timeline.isInSilenceOfItsSource(drop);
       if (isWriter && !wasAwaited && tracker.isSurprisedBy(Drops.within(dropped, drop))) {
         herald.tell(dropped, drop, tracker.cases.timeline);
       }
