@@ -14,8 +14,11 @@ public final class EventBlock {
   /** The event was dropped. Its type, keys and time are known, and its other fields are not. */
   public static final int LOST = 1;
 
-  /** The event was refused as late. It is placed after the time that it really had. */
+  /** The event was refused. If the time that it really had has been judged, it is placed later. */
   public static final int LATE = 2;
+
+  /** Both flags: the event was refused, and none of its error bound has been judged. */
+  public static final int REFUSED_IN_TIME = LOST | LATE;
 
   /** The size of a W3C trace ID. */
   public static final int TRACE_ID_BYTES = 16;
@@ -41,6 +44,7 @@ public final class EventBlock {
   private final int[] earlyNs;
   private final int[] lateNs;
   private final long[] tagsNs;
+  private final long[] tagGivers;
   private final boolean[] hasOwnTag;
   private int size;
 
@@ -58,6 +62,7 @@ public final class EventBlock {
     earlyNs = new int[capacity];
     lateNs = new int[capacity];
     tagsNs = new long[capacity];
+    tagGivers = new long[capacity];
     hasOwnTag = new boolean[capacity];
   }
 
@@ -93,7 +98,13 @@ public final class EventBlock {
     earlyNs[event] = early;
     lateNs[event] = late;
     tagsNs[event] = tagNs;
+    tagGivers[event] = Tags.NOBODY;
     hasOwnTag[event] = tagNs != Tags.NONE;
+  }
+
+  /** Says whose events that tag follows. Without this call it proves nothing. */
+  public void setTagGiver(int event, long giver) {
+    tagGivers[event] = giver;
   }
 
   /** Says that the event's tag is that of an earlier one of its source. */
@@ -137,6 +148,7 @@ public final class EventBlock {
     System.arraycopy(from.earlyNs, first, earlyNs, size, count);
     System.arraycopy(from.lateNs, first, lateNs, size, count);
     System.arraycopy(from.tagsNs, first, tagsNs, size, count);
+    System.arraycopy(from.tagGivers, first, tagGivers, size, count);
     System.arraycopy(from.hasOwnTag, first, hasOwnTag, size, count);
     size += count;
   }
@@ -184,6 +196,11 @@ public final class EventBlock {
     return (flags[event] & LATE) != 0 ? originalTimesNs[event] : timesNs[event];
   }
 
+  /** Returns whether a late event is placed after its own time. */
+  public boolean isOutOfPlace(int event) {
+    return (flags[event] & LATE) != 0 && originalTimesNs[event] != timesNs[event];
+  }
+
   /** Returns the earliest time at which an event can truly have happened. */
   public long earliestNs(int event) {
     return timesNs[event] - earlyNs[event];
@@ -204,6 +221,10 @@ public final class EventBlock {
    */
   public long tagNs(int event) {
     return tagsNs[event];
+  }
+
+  public long tagGiver(int event) {
+    return tagGivers[event];
   }
 
   public boolean hasOwnTag(int event) {

@@ -136,7 +136,7 @@ class PostedTimesTest {
 
   @Test
   void aTagAheadKeepsLaterLinesAndLaterPostsBehindIt() {
-    long tagNs = post(0, event("shop", "hold", "first").unnumbered()).tagNs() + 500 * MS;
+    long tagNs = post(0, event("shop", "hold", "first").unnumbered()).tag().timeNs() + 500 * MS;
     Posted lifted = new Posted(RULES).line("shop", "hold", "a", Post.ABSENT, tagNs, false);
     post(
         1,
@@ -304,6 +304,26 @@ class PostedTimesTest {
         .noneMatch(Verdict::isViolation);
   }
 
+  /** Both sources' times are right to 50 ms. */
+  @ParameterizedTest
+  @CsvSource({"20, false", "110, false", "130, true", "160, true"})
+  void aRefusedEventRacesWithADeadlineAndWithdrawsNothing(long lateMs, boolean isViolation) {
+    long heldNs = nowNs() + 500 * MS;
+    long capturedNs = heldNs + (5000 + lateMs) * MS;
+    List<String> types = List.of("capture");
+    Posted holds = new Posted(RULES).line("auth", "hold", "a", heldNs, Post.ABSENT, false);
+    holds.line("auth", "hold", "planted", heldNs, Post.ABSENT, false);
+    post(0, holds.as(Post.Numbering.CLIENT, 2, 0, new Post.OwnTimes(50 * MS, Post.ABSENT, true)));
+    Post.OwnTimes times = new Post.OwnTimes(50 * MS, capturedNs - MS, false, types);
+    run(5500);
+    Posted capture = new Posted(RULES).line("pay", "capture", "a", capturedNs, Post.ABSENT, true);
+    refuse(0, capture.as(Post.Numbering.CLIENT, 1, 0, times));
+    run(8000);
+
+    assertThat(violations()).contains("planted not captured").hasSize(isViolation ? 2 : 1);
+    assertThat(subscriber.verdicts()).allMatch(verdict -> verdict.withdraws() == null);
+  }
+
   @Test
   void aRefusedBacklogOfASilentSourceKeepsItsSilenceInDoubt() {
     post(0, promise(nowNs(), false));
@@ -391,7 +411,7 @@ class PostedTimesTest {
   }
 
   private long nowNs() {
-    return post(0, event("clock", "use", "now").unnumbered()).tagNs();
+    return post(0, event("clock", "use", "now").unnumbered()).tag().timeNs();
   }
 
   private static Posted keylessCapture(long tagNs) {
