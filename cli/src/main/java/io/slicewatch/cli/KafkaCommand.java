@@ -170,7 +170,15 @@ final class KafkaCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     TraceOptions layout =
         new TraceOptions(
-            eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, false, null);
+            eventColumn,
+            timeColumn,
+            sourceColumn,
+            afterColumn,
+            lostColumn,
+            timeUnit,
+            zone,
+            false,
+            null);
     KafkaSettings settings =
         new KafkaSettings(
             topics,

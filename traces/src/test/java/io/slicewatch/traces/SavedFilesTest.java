@@ -85,7 +85,8 @@ class SavedFilesTest {
           """)
   void keysThatAnExportHasChangedAreRefusedUnlessTheyAreMeant(String cell, String cause) {
     String table = HEADER + ROW + cell + "\n" + ROW + "17\n";
-    TraceOptions exact = new TraceOptions("event", "time", null, null, null, null, null, true, null);
+    TraceOptions exact =
+        new TraceOptions("event", "time", null, null, null, null, null, true, null);
 
     assertThatThrownBy(() -> read(table))
         .hasMessageStartingWith("line 2: field 'id'")
