@@ -10,6 +10,7 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +102,15 @@ public interface GapHooks {
   /** Copies what a snapshot must carry about the bindings in part of the engine's range. */
   SavedEntries snapshotEntries(PositionRange part);
 
-  /** Takes in one piece of what {@link #snapshotEntries} copied. */
-  void restoreEntries(byte[] piece);
+  /**
+   * Takes in one piece of what {@link #snapshotEntries} copied.
+   *
+   * @param isNew whether a position is the engine's, and was in no earlier snapshot
+   */
+  void restoreEntries(byte[] piece, LongPredicate isNew);
+
+  /** Sends some of what is held to disk. Call this between steps, while memory is full. */
+  void relieve();
 
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   void restore(byte[] saved);
@@ -114,7 +122,12 @@ public interface GapHooks {
   long digest(int rule);
 
   /** Whether nothing about a rule is in doubt or held back. */
-  boolean holdsNothing(int rule);
+  default boolean holdsNothing(int rule) {
+    return holdsNothing(rule, Long.MIN_VALUE);
+  }
+
+  /** The same, but for violations up to a time, whose suspects are no longer stored. */
+  boolean holdsNothing(int rule, long expiredNs);
 
   /** Returns about how much memory is held. */
   long bytes();

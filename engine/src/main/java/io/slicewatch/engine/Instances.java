@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.rules.program.Program;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -16,6 +17,9 @@ public interface Instances {
   PositionRange range();
 
   Sources sources();
+
+  /** Returns the pages in which a reader may keep what must be able to go to disk. */
+  SpillSpace spillSpace();
 
   /** Returns the instance with exactly this binding, if there is one. */
   @Nullable Instance find(int rule, Binding binding);

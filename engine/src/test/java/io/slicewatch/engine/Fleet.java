@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * they get blocks and memory of any size.
  */
 public final class Fleet {
+  /** An engine sends only so much to disk in each. */
+  private static final int MOST_PAUSES = 16;
 
   private final Program program;
   private final @Nullable RandomGenerator random;
@@ -46,21 +48,26 @@ public final class Fleet {
   private long budgetedBytesAtEnd;
   private List<Long> digestsAtEnd = List.of();
 
-  private Fleet(Program program, @Nullable RandomGenerator random) {
+  private Fleet(Program program, @Nullable RandomGenerator random, long plainBytes) {
     this.program = program;
     this.random = random;
     this.block = new EventBlock(random == null ? 256 : 1 << random.nextInt(8));
-    this.budget = new MemoryBudget(random == null ? 1L << 30 : 1L << random.nextInt(30));
+    this.budget = new MemoryBudget(random == null ? plainBytes : 1L << random.nextInt(30));
     allRules.set(0, program.rules().size());
   }
 
   /** One engine that is left alone. */
   public static Fleet plain(Program program) {
-    return new Fleet(program, null);
+    return within(program, 1L << 30);
+  }
+
+  /** The same, with so much memory. */
+  public static Fleet within(Program program, long bytes) {
+    return new Fleet(program, null, bytes);
   }
 
   public static Fleet restless(Program program, RandomGenerator random) {
-    return new Fleet(program, random);
+    return new Fleet(program, random, 0);
   }
 
   /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
@@ -78,6 +85,9 @@ public final class Fleet {
       give(input);
     }
     advance(untilNs);
+    for (int pause = 0; pause < MOST_PAUSES && random == null && budget.isFull(); pause++) {
+      advance(untilNs);
+    }
 
     doubtBytesAtEnd = engines.stream().mapToLong(engine -> engine.gaps().bytes()).sum();
     budgetedBytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();

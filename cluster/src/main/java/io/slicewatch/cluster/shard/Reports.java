@@ -3,6 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.order.Inbox;
@@ -78,13 +79,14 @@ final class Reports {
     return checker.lagNs() + Math.max(0, home.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
   }
 
-  private static List<Integer> drained(Engine engine) {
+  private List<Integer> drained(Engine engine) {
+    long expiredNs = home.services.clock().nowNs() - Retention.of(home.map().settings()).ageNs();
     return engine.program().rules().stream()
         .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
         .filter(rule -> rule.drainFromNs() != Long.MAX_VALUE)
         .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
         .map(RuleVersion::index)
-        .filter(rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule))
+        .filter(rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule, expiredNs))
         .toList();
   }
 

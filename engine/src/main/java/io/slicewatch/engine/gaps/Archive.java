@@ -8,6 +8,7 @@ import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ final class Archive {
     }
   }
 
+  private final SpillSpace space;
   private final Pages pages;
   private final Function<Binding, IntStream> hashesOf;
 
@@ -68,10 +70,11 @@ final class Archive {
 
   /** Makes an archive in which an entry is found by each of its binding's hashes. */
   Archive(
-      Room room, Program program, Slabs slabs, Pages pages, Function<Binding, IntStream> hashesOf) {
-    this.pages = pages;
+      Room room, Program program, SpillSpace space, Function<Binding, IntStream> hashesOf) {
+    this.space = space;
+    this.pages = space.pages;
     this.hashesOf = hashesOf;
-    this.index = new HashIndex(slabs);
+    this.index = new HashIndex(space.slabs);
     this.crowded = new BindingMap(room, program, new int[0]);
     this.byDue = new BindingMap(room, program, new int[0]);
   }
@@ -92,6 +95,7 @@ final class Archive {
       int page = pages.allocate(Math.max(Slabs.BLOCK_BYTES, Integer.BYTES + length));
       Memory.putInt(pages.address(page), length);
       Memory.write(pages.address(page) + Integer.BYTES, out.array(), 0, length);
+      space.spillIfShort(page);
       out.clear();
       live.set(page);
       byDue.put(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BindingMap {
   static final long UNCHOSEN = Long.MAX_VALUE;
+  static final Fingerprint WHOLE_VALUE = (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value);
 
   private static final int LEAST_CAPACITY = 16;
   private static final int LEAST_SPARE_BYTES = 4096;
@@ -48,7 +49,7 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
+    this(room, program, partMasks, WHOLE_VALUE);
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
@@ -83,7 +84,7 @@ public final class BindingMap {
     return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
   }
 
-  private int partCount() {
+  int partCount() {
     int parts = 0;
     for (int count : countByPartMask) {
       parts += count;

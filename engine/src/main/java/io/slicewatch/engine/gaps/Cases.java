@@ -29,7 +29,7 @@ final class Cases {
 
   final Timeline timeline = new Timeline();
   final Presumption presumption;
-  final BindingMap table;
+  final SpillingMap table;
   final Marks marks;
   final Marker marker;
   final Abandoned abandoned;
@@ -43,7 +43,7 @@ final class Cases {
     this.shape = shape;
     this.rows = rows;
     this.presumption = new Presumption(shape, timeline);
-    this.table = new BindingMap(room, rows.program(), shape.partMasks);
+    this.table = SpillingMap.ofWholeBindings(room, rows, shape, BindingMap.WHOLE_VALUE);
     this.marks = new Marks(shape, timeline, rows, room);
     this.marker = new Marker(this, rows, room);
     this.opened = new ScratchMap<>(room, rows.program(), Cases::writeOpen, this::readOpen);
@@ -105,7 +105,7 @@ final class Cases {
 
   boolean isUnderCase(Binding binding) {
     for (int mask : shape.partMasks) {
-      if (table.hasPart(binding, mask)) {
+      if (table.near.hasPart(binding, mask)) {
         return true;
       }
     }
@@ -220,7 +220,7 @@ final class Cases {
             ? presume(binding, row, timeNs, errorNs)
             : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
-      if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
+      if (!shape.isScope(mask) && table.near.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
         pin.drops.forEach(inferred::blame);
         for (int level = 0; level < shape.levels.length; level++) {
@@ -235,7 +235,7 @@ final class Cases {
 
   private @Nullable Binding caseAbove(Binding binding) {
     for (int scope : shape.scopes()) {
-      if (table.hasPart(binding, scope)) {
+      if (table.near.hasPart(binding, scope)) {
         return binding.project(scope);
       }
     }
@@ -480,8 +480,8 @@ final class Cases {
 
   /** Brings every stored case to just before an event at this time, and changes it. */
   void sweep(long timeNs, Judge judge, Consumer<Case> change) {
-    table.forEach((binding, _, _) -> opened.put(binding, get(binding)));
-    opened.drain((_, doubt) -> {
+    table.forEachChosen((_, _) -> true, binding -> {
+      Case doubt = get(binding);
       doubt.reach(timeline, timeNs, judge);
       judge.drifted(doubt, timeNs);
       change.accept(doubt);

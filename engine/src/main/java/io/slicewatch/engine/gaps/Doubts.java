@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * left to do is to report what was held back.
  */
 public final class Doubts implements GapHooks {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
   private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
@@ -446,21 +447,21 @@ public final class Doubts implements GapHooks {
   public SavedEntries snapshotEntries(PositionRange part) {
     SavedEntries saved = new SavedEntries(room);
     for (Tracker tracker : trackers()) {
-      int rule = tracker.cases.shape().version.index();
-      tracker.cases.marker.catchUp();
-      tracker.maps().forEach((number, map) -> saved.add(rule, number, map, isIn(part, rule)));
+      tracker.stores.save(saved, isIn(part, tracker.cases.shape().version.index()));
     }
     return saved;
   }
 
   @Override
-  public void restoreEntries(byte[] piece) {
+  public void restoreEntries(byte[] piece, LongPredicate isNew) {
     ByteReader in = new ByteReader(piece, 0, piece.length);
     int rule = in.readCount();
-    BindingMap map = savedTracker(rule).maps().get(in.readCount());
-    if (map != null) {
-      SavedEntries.read(in, map, isIn(engine.range(), rule));
-    }
+    savedTracker(rule).stores.read(in, isIn(engine.range(), rule), isNew);
+  }
+
+  @Override
+  public void relieve() {
+    trackers().forEach(tracker -> tracker.stores.relieve());
   }
 
   @Override
@@ -498,13 +499,13 @@ public final class Doubts implements GapHooks {
 
   private Predicate<Binding> isIn(PositionRange part, int rule) {
     RuleVersion version = engine.program().rule(rule);
-    return key -> part.overlaps(HeldBack.bindingIn(key).range(engine.program(), version));
+    return key -> part.overlaps(key.range(engine.program(), version));
   }
 
   @Override
-  public boolean holdsNothing(int rule) {
+  public boolean holdsNothing(int rule, long expiredNs) {
     Tracker tracker = find(rule);
-    return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
+    return tracker == null || tracker.holdsNothing(engine.cutNs(rule), expiredNs);
   }
 
   @Override

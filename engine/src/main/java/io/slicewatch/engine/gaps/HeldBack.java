@@ -3,182 +3,218 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Keys;
-import java.util.Iterator;
-import java.util.Objects;
+import io.slicewatch.engine.memory.Pile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Violations that only a gap stands in the way of.
+ * One rule's violations that only a gap stands in the way of. They wait in a {@link Pile}, on disk
+ * if need be, until the gap proves empty or is dismissed. Each belongs to the position of its step,
+ * so that one shard has it however shards are cut.
  *
- * <p>One that an open gap holds back waits as long as that takes. Behind a closed gap only a
- * dismissal can release it, so it waits for a day from the gap's end, or from its own time if that
- * is later. Each is kept under its binding, with its ID as one more key.
+ * <p>A pile has no index. So late events, which cancel the violations that they may have prevented,
+ * are gathered and then applied in one pass.
  */
 final class HeldBack {
-  private static final long WAIT_FOR_DISMISSAL_NS = 86_400_000_000_000L;
-  private static final int ID_PARAMETER = 1 << Rule.MAX_PARAMETERS;
+  private static final int MOST_GATHERED = 1024;
 
-  private record Held(Binding key, long timeNs, Cause cause) {
+  /** A violation that was held back after so many late events. */
+  private record Held(
+      Binding binding, long position, long timeNs, Cause cause, long serial, byte[] verdict) {
     /** No later event can have prevented it. Its cause reaches as far as its error bounds do. */
     long latestNs() {
       return Math.clamp(cause.untilNs(), timeNs, Value.later(timeNs, Edges.MOST_OVERHANG_NS));
     }
+
+    Held with(Cause wider, long lateEvents) {
+      return new Held(binding, position, timeNs, wider, lateEvents, verdict);
+    }
+
+    byte[] toBytes() {
+      ByteWriter out = new ByteWriter(verdict.length + 128);
+      DoubtCodec.writeBinding(out, binding);
+      out.writeLong(position);
+      out.writeLong(timeNs);
+      DoubtCodec.writeCause(out, cause);
+      out.writeVarint(serial);
+      out.writeBytes(verdict);
+      return out.toArray();
+    }
+
+    static Held of(byte[] record) {
+      ByteReader in = new ByteReader(record, 0, record.length);
+      Binding binding = DoubtCodec.readBinding(in);
+      long position = in.readLong();
+      long timeNs = in.readLong();
+      Cause cause = DoubtCodec.readCause(in);
+      return new Held(binding, position, timeNs, cause, in.readVarint(), in.readBytes());
+    }
   }
 
-  private final BindingMap map;
-  private final Timeline timeline;
+  private final Cases cases;
+  private final Instances rows;
+  private final Pile pile;
 
-  /**
-   * Makes an empty list, given the masks of all the rule's events.
-   *
-   * @param isUncut whether all of a binding is in this shard. The others stay out of the digest: a
-   *     split copies their violations to both sides, though each would have been made on one
-   */
-  HeldBack(Room room, Program program, int[] masks, Timeline timeline, Predicate<Binding> isUncut) {
-    this.map =
-        new BindingMap(
-            room,
-            program,
-            masks,
-            (key, value, dueNs) -> isUncut.test(bindingIn(key)) ? fingerprint(value, dueNs) : 0);
-    this.timeline = timeline;
+  /** The late events that are yet to be applied: by binding, each one's number and time. */
+  private final Map<Binding, NavigableMap<Long, Long>> gathered = new HashMap<>();
+
+  private long gatheredFromNs = Long.MAX_VALUE;
+  private long lateEvents;
+  private long appliedLateEvents;
+  private long digest;
+
+  HeldBack(Cases cases, Instances rows) {
+    this.cases = cases;
+    this.rows = rows;
+    this.pile = new Pile(rows.spillSpace());
   }
 
-  void hold(Binding binding, Verdict violation, Cause cause) {
-    ByteWriter keys = new ByteWriter(64);
-    byte[] id = Keys.pack(violation.id().toString());
-    keys.writeRaw(binding.keys(), 0, binding.keys().length);
-    keys.writeRaw(id, 0, id.length);
-    Binding key = new Binding(binding.mask() | ID_PARAMETER, keys.toArray());
-    put(new Held(key, violation.timeNs(), cause), violation.toBytes(), violation.timeNs());
+  void hold(Binding binding, Verdict violation, Cause cause, Occasion step) {
+    PositionRange range = rangeOf(binding);
+    long position = range.first();
+    if (step instanceof Occasion.Event event && event.route().isReader()) {
+      long incarnation = event.sources().incarnation(event.block().source(event.index()));
+      long hash = Positions.eventHash(incarnation, event.block().sequence(event.index()));
+      position |= hash & (range.first() ^ range.last());
+    }
+    add(new Held(binding, position, violation.timeNs(), cause, lateEvents, violation.toBytes()));
+  }
+
+  private void add(Held held) {
+    pile.add(held.toBytes(), Math.max(held.timeNs, held.cause.untilNs()));
+    digest += fingerprint(held);
   }
 
   /** Drops the violations that a late event may have prevented. */
   void forget(Binding event, long eventNs) {
-    for (Binding key : map.containing(event)) {
-      if (head(key, value(key)).latestNs() >= eventNs) {
-        map.remove(key);
+    gathered.computeIfAbsent(event, _ -> new TreeMap<>()).put(lateEvents++, eventNs);
+    gatheredFromNs = Math.min(gatheredFromNs, eventNs);
+    if (pile.bundleCount() <= 1 || lateEvents - appliedLateEvents >= MOST_GATHERED) {
+      applyLateEvents();
+    }
+  }
+
+  private void applyLateEvents() {
+    if (!gathered.isEmpty()) {
+      edit(gatheredFromNs, Long.MIN_VALUE, held -> isCancelled(held) ? null : held.cause);
+      gathered.clear();
+      gatheredFromNs = Long.MAX_VALUE;
+      appliedLateEvents = lateEvents;
+    }
+  }
+
+  private boolean isCancelled(Held held) {
+    for (int mask : cases.shape().masks) {
+      NavigableMap<Long, Long> timesNs = gathered.get(held.binding.project(mask));
+      if (timesNs != null
+          && timesNs.tailMap(held.serial).values().stream().anyMatch(ns -> ns <= held.latestNs())) {
+        return true;
       }
     }
+    return false;
   }
 
   /** Lets a gap that was announced after its time hold back the violations from then on, too. */
-  void alsoHoldFor(Cause lateNews) {
-    for (Held held : select(each -> each.latestNs() >= lateNews.fromNs())) {
-      Held wider = new Held(held.key, held.timeNs, held.cause.join(lateNews));
-      put(wider, verdictBytes(value(held.key)), held.timeNs);
-    }
+  void alsoHoldFor(Cause news) {
+    applyLateEvents();
+    edit(
+        news.fromNs(),
+        news.untilNs(),
+        held -> held.latestNs() >= news.fromNs() ? held.cause.join(news) : held.cause);
   }
 
-  /** Call this before a dismissal, so that it releases only those that are still waiting. */
-  void expire(long nowNs) {
-    select(held -> hasExpired(held, nowNs)).forEach(held -> map.remove(held.key));
-  }
-
-  /** Frees some of those that have expired. */
-  void tidy(long nowNs) {
-    for (Binding key = map.firstDueBy(nowNs); key != null; key = map.firstDueBy(nowNs)) {
-      Held held = head(key, value(key));
-      if (hasExpired(held, nowNs)) {
-        map.remove(key);
-      } else {
-        put(held, verdictBytes(value(key)), nowNs);
-      }
-    }
-    map.trim();
-  }
-
-  /** Takes out the violations that no gap could have prevented after all, oldest first. */
-  void release(RuleShape shape, Predicate<Cause> isStillHeld, VerdictSink sink) {
-    for (Held held :
-        select(each ->
-            (!timeline.allows(each.cause)
-                    || timeline.spares(bindingIn(each.key), each.timeNs, each.cause, shape))
-                && !isStillHeld.test(each.cause))) {
-      Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
-      map.remove(held.key);
-      sink.accept(violation);
-    }
-    map.trim();
-  }
-
-  /**
-   * The key has the violation's ID. One that has waited its day is left out, since twins free those
-   * at different times.
-   */
-  private static int fingerprint(byte[] value, long dueNs) {
-    long timeNs = new ByteReader(value, 0, value.length).readLong();
-    return dueNs == Value.later(timeNs, WAIT_FOR_DISMISSAL_NS + 1) ? 1 : 0;
-  }
-
-  boolean isEmpty() {
-    return map.size() == 0;
-  }
-
-  /** Returns the binding in a key of this map or of any other. */
-  static Binding bindingIn(Binding key) {
-    return key.project(~ID_PARAMETER);
-  }
-
-  private boolean hasExpired(Held held, long nowNs) {
-    long closedNs = timeline.lastClosedNs(held.cause);
-    return closedNs != Long.MIN_VALUE
-        && nowNs - Math.max(held.timeNs, closedNs) > WAIT_FOR_DISMISSAL_NS;
-  }
-
-  /** Those that pass a test, oldest first. The caller must take them all, once. */
-  private Iterable<Held> select(Predicate<Held> test) {
-    Stream<Binding> keys =
-        map.choose((key, value) -> {
-          Held held = head(key, value);
-          return test.test(held) ? held.timeNs : BindingMap.UNCHOSEN;
+  /** Reports the violations that nothing holds back, now that gaps from a time on have gone. */
+  void release(long goneFromNs, Predicate<Cause> isStillHeld, VerdictSink sink) {
+    applyLateEvents();
+    Timeline timeline = cases.timeline;
+    RuleShape shape = cases.shape();
+    edit(
+        goneFromNs,
+        Long.MIN_VALUE,
+        held -> {
+          if (held.cause.untilNs() < goneFromNs
+              || (timeline.allows(held.cause) && !timeline.spares(held.binding, held.timeNs, held.cause, shape))
+              || isStillHeld.test(held.cause)) {
+            return held.cause;
+          }
+          sink.accept(Verdict.fromBytes(held.verdict));
+          return null;
         });
-    Iterator<Held> each = keys.map(key -> head(key, value(key))).iterator();
-    return () -> each;
   }
 
-  private void put(Held held, byte[] verdict, long waitFromNs) {
-    ByteWriter out = new ByteWriter(verdict.length + 48);
-    out.writeLong(held.timeNs);
-    DoubtCodec.writeCause(out, held.cause);
-    out.writeBytes(verdict);
-    map.put(held.key, out.toArray(), Value.later(waitFromNs, WAIT_FOR_DISMISSAL_NS + 1));
+  /** Gives each violation from a time on its new cause, or removes it for null. */
+  private void edit(long fromNs, long raisedNs, Function<Held, @Nullable Cause> editor) {
+    pile.edit(
+        fromNs,
+        raisedNs,
+        record -> {
+          Held held = Held.of(record);
+          Cause cause = editor.apply(held);
+          if (cause == null) {
+            digest -= fingerprint(held);
+            return null;
+          }
+          return cause.equals(held.cause) ? record : held.with(cause, held.serial).toBytes();
+        });
   }
 
-  private byte[] value(Binding key) {
-    return Objects.requireNonNull(map.get(key));
+  /** Leaves out a binding that is cut, since older snapshots gave its violations to every side. */
+  private long fingerprint(Held held) {
+    return rows.range().contains(rangeOf(held.binding))
+        ? Positions.eventHash(held.binding.hash(rows.program()), held.timeNs)
+        : 0;
   }
 
-  private static Held head(Binding key, byte[] value) {
-    ByteReader in = new ByteReader(value, 0, value.length);
-    return new Held(key, in.readLong(), DoubtCodec.readCause(in));
+  private PositionRange rangeOf(Binding binding) {
+    return binding.range(rows.program(), cases.shape().version);
   }
 
-  private static byte[] verdictBytes(byte[] value) {
-    ByteReader in = new ByteReader(value, Long.BYTES, value.length - Long.BYTES);
-    DoubtCodec.readCause(in);
-    return in.readBytes();
+  long digest() {
+    applyLateEvents();
+    return digest;
   }
 
-  BindingMap map() {
-    return map;
+  /** Returns a time that no violation here is later than, or {@code Long.MIN_VALUE} for none. */
+  long latestNs() {
+    return pile.latestNs();
   }
 
-  /** Reads a snapshot of format 1 or 2. */
-  void read(ByteReader in, Predicate<Binding> isWanted) {
-    for (int left = in.readCount(); left > 0; left--) {
-      Binding binding = DoubtCodec.readBinding(in);
-      Cause cause = DoubtCodec.readCause(in);
-      byte[] encoded = in.readBytes();
-      if (isWanted.test(binding)) {
-        hold(binding, Verdict.fromBytes(encoded), cause);
-      }
+  Pile.Copy copy() {
+    applyLateEvents();
+    return pile.copy();
+  }
+
+  /** Takes in the violations at some positions from one bundle of a {@link #copy}. */
+  void read(byte[] bundle, LongPredicate isWanted) {
+    Pile.recordsOf(bundle).stream()
+        .map(Held::of)
+        .filter(held -> isWanted.test(held.position))
+        .forEach(held -> add(held.with(held.cause, lateEvents)));
+  }
+
+  /** Takes in a cause and its violation from a snapshot of format 1 to 4, which has no position. */
+  void readOld(Binding binding, ByteReader in) {
+    Cause cause = DoubtCodec.readCause(in);
+    byte[] verdict = in.readBytes();
+    PositionRange range = rangeOf(binding);
+    if (rows.range().overlaps(range)) {
+      long position = rows.range().contains(range.first()) ? range.first() : rows.range().first();
+      add(new Held(binding, position, Verdict.fromBytes(verdict).timeNs(), cause, 0, verdict));
     }
+  }
+
+  void clear() {
+    pile.clear();
   }
 }

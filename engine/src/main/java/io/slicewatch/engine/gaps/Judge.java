@@ -4,9 +4,9 @@ import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -49,25 +49,19 @@ final class Judge implements Case.TimerListener {
   final HeldBack heldBack;
   private final Cases cases;
   private final Edges edges;
-  private final Instances rows;
+  private final Engine rows;
   private final VerdictSink sink;
   private final ScratchMap<Decision> awaited;
   private final Map<Topic, Wording> wordings = new HashMap<>();
 
-  Judge(Cases cases, Edges edges, Instances rows, VerdictSink sink, Room room) {
+  Judge(Cases cases, Edges edges, Engine rows, VerdictSink sink, Room room) {
     this.cases = cases;
     this.edges = edges;
     this.rows = rows;
     this.sink = sink;
     this.awaited =
         new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
-    this.heldBack =
-        new HeldBack(
-            room,
-            rows.program(),
-            cases.shape().masks,
-            cases.timeline,
-            binding -> rows.range().contains(binding.range(rows.program(), rule())));
+    this.heldBack = new HeldBack(cases, rows);
   }
 
   @Override
@@ -377,9 +371,9 @@ final class Judge implements Case.TimerListener {
    * Reports the violations that no gap holds back any longer. Each is decided after its step, even
    * where the gap ends in the same instant.
    */
-  void release(long nowNs) {
+  void release(long goneFromNs, long nowNs) {
     heldBack.release(
-        cases.shape(),
+        goneFromNs,
         cause -> edges.awaitsGap(cause, nowNs),
         held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
@@ -415,14 +409,17 @@ final class Judge implements Case.TimerListener {
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
         coming.stream().limit(MAX_GAPS_NAMED).forEach(gaps::add);
-        if (isHeld && gaps.stream().noneMatch(Judge::heldEvents)) {
-          long untilNs = Math.max(cause.untilNs(), edges.failedByNs(binding, step));
-          heldBack.hold(binding, violation, new Cause(cause.types(), cause.fromNs(), untilNs));
-        }
       }
       String reason = Explanations.reason(gaps) + note;
       sink.accept(
           inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
+      if (isHeld
+          && cause != null
+          && gaps.stream().noneMatch(Judge::heldEvents)
+          && !rows.races().bearsOnLastSuspect(id)) {
+        long untilNs = Math.max(cause.untilNs(), edges.failedByNs(binding, step));
+        heldBack.hold(binding, violation, new Cause(cause.types(), cause.fromNs(), untilNs), step);
+      }
     }
   }
 

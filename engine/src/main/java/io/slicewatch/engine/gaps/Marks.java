@@ -52,7 +52,7 @@ final class Marks {
    */
   record PartMark(long timeNs, int trigger, long earlierNs, long errorNs, long earlierErrorNs) {}
 
-  private final BindingMap map;
+  private final SpillingMap map;
   private final Timeline timeline;
   private final Instances rows;
   private final long extensionNs;
@@ -60,7 +60,7 @@ final class Marks {
   private final int fullMask;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
-    this.map = new BindingMap(room, rows.program(), shape.partMasks, this::fingerprint);
+    this.map = SpillingMap.ofWholeBindings(room, rows, shape, this::fingerprint);
     this.timeline = timeline;
     this.rows = rows;
     this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
@@ -182,15 +182,13 @@ final class Marks {
 
   /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
   void keepOnly(Predicate<Cause> isPossible) {
-    map.choose(
-            (binding, bytes) -> {
-              Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
-              return mark == null
-                      || isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))
-                  ? BindingMap.UNCHOSEN
-                  : 0;
-            })
-        .forEach(map::remove);
+    map.forEachChosen(
+        (binding, bytes) -> {
+          Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
+          return mark != null
+              && !isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs));
+        },
+        map::remove);
   }
 
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {
@@ -247,12 +245,12 @@ final class Marks {
     return in.hasMore() ? in.readVarint() : LateNews.OTHERS_ERROR_NS;
   }
 
-  BindingMap map() {
+  SpillingMap map() {
     return map;
   }
 
   /** Reads a snapshot of format 1 or 2. */
   void read(ByteReader in, Predicate<Binding> isWanted) {
-    DoubtCodec.readMap(in, map, isWanted);
+    DoubtCodec.readMap(in, map.near, isWanted);
   }
 }

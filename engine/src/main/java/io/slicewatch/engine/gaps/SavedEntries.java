@@ -3,7 +3,10 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.memory.Pile;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -32,6 +35,9 @@ public final class SavedEntries {
   private record Held(
       int rule, int mapIndex, Archive archive, BitSet pages, Predicate<Binding> isWanted) {}
 
+  private record Piled(int rule, int mapIndex, Pile.Copy bundles) {}
+
+  private final Deque<Piled> piled = new ArrayDeque<>();
   private final Deque<Held> held = new ArrayDeque<>();
   private final Room room;
   private final Deque<Room.Area> pieces = new ArrayDeque<>();
@@ -63,6 +69,13 @@ public final class SavedEntries {
     add(rule, mapIndex, map.near, isWanted);
     if (map.size() > map.near.size()) {
       held.add(new Held(rule, mapIndex, map.archive, map.archive.hold(), isWanted));
+    }
+  }
+
+  /** Adds a pile, whose pieces hold a list of bundles in place of entries. */
+  void add(int rule, int mapIndex, Pile.Copy bundles) {
+    if (bundles.hasNext()) {
+      piled.add(new Piled(rule, mapIndex, bundles));
     }
   }
 
@@ -98,12 +111,28 @@ public final class SavedEntries {
   /** Takes out the next piece, or returns null if there is none. */
   public byte @Nullable [] next() {
     Room.Area area = pieces.poll();
-    if (area == null) {
+    if (area == null && !piled.isEmpty()) {
+      return readBundles(piled.removeFirst());
+    } else if (area == null) {
       return held.isEmpty() ? null : readPages(held.getFirst());
     }
     byte[] bytes = area.getBytes(0, (int) area.size());
     area.free();
     return bytes;
+  }
+
+  private byte[] readBundles(Piled from) {
+    List<byte[]> bundles = new ArrayList<>();
+    for (int bytes = 0; bytes < PIECE_BYTES / 2 && from.bundles.hasNext(); ) {
+      bundles.add(from.bundles.next());
+      bytes += bundles.getLast().length;
+    }
+    add(from.rule, from.mapIndex, from.bundles);
+    ByteWriter out = new ByteWriter(64);
+    out.writeVarint(from.rule);
+    out.writeVarint(from.mapIndex);
+    DoubtCodec.writeAll(out, bundles, ByteWriter::writeBytes);
+    return out.toArray();
   }
 
   private byte[] readPages(Held from) {
@@ -131,5 +160,7 @@ public final class SavedEntries {
           .forEach(page -> each.archive.release(each.pages, page));
     }
     held.clear();
+    piled.forEach(each -> each.bundles.close());
+    piled.clear();
   }
 }

@@ -4,8 +4,10 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.gaps.Archive.Entry;
 import io.slicewatch.engine.memory.Buckets;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.SpillSpace;
+import io.slicewatch.engine.Instances;
+import java.util.BitSet;
+import java.util.function.BiPredicate;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BindingMap} whose entries can go to disk. When memory is short, they are moved to an
- * {@link Archive}. Asking for one brings back its whole page, so no visitor may do that.
+ * {@link Archive}. Asking for one brings back its whole page.
  */
 public final class SpillingMap {
   /** Entries leave only once there are so many times the least batch, and at most so many. */
@@ -37,18 +39,46 @@ public final class SpillingMap {
   final BindingMap near;
   final Archive archive;
 
+  private final Room room;
   private final Program program;
+  private final SpillSpace space;
   private final int[] partMasks;
+  private boolean keepsPartsNear;
   private long archived;
   private long archivedParts;
+  private long archivedDigest;
   private int hand;
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
-  public SpillingMap(Room room, Program program, int[] partMasks, Slabs slabs, Pages pages) {
+  public SpillingMap(Room room, Program program, int[] partMasks, SpillSpace space) {
+    this(room, program, partMasks, space, BindingMap.WHOLE_VALUE);
+  }
+
+  private SpillingMap(
+      Room room, Program program, int[] partMasks, SpillSpace space, BindingMap.Fingerprint print) {
+    this.room = room;
     this.program = program;
+    this.space = space;
     this.partMasks = partMasks;
-    this.near = new BindingMap(room, program, partMasks);
-    this.archive = new Archive(room, program, slabs, pages, this::hashes);
+    this.near = new BindingMap(room, program, partMasks, print);
+    this.archive = new Archive(room, program, space, this::hashes);
+  }
+
+  /** Makes a map for one rule, whose partial bindings all stay in {@link #near}. */
+  static SpillingMap ofWholeBindings(
+      Room room, Instances rows, RuleShape shape, BindingMap.Fingerprint print) {
+    SpillingMap map =
+        new SpillingMap(room, rows.program(), shape.partMasks, rows.spillSpace(), print);
+    map.keepsPartsNear = true;
+    return map;
+  }
+
+  long digest() {
+    return near.digest() + archivedDigest;
+  }
+
+  boolean hasWhole() {
+    return archived > archivedParts || near.hasWhole();
   }
 
   public long size() {
@@ -81,13 +111,54 @@ public final class SpillingMap {
     near.remove(binding);
   }
 
+  boolean hasContaining(Binding event) {
+    fetchContaining(event);
+    return near.hasContaining(event);
+  }
+
   /** See {@link BindingMap#forEachContaining}. */
   public void forEachContaining(Binding event, Consumer<Binding> visitor) {
+    fetchContaining(event);
+    if (archived == 0) {
+      near.forEachContaining(event, visitor);
+      return;
+    }
+    // A visitor that only reads may yet bring back a page, and so change the near map.
+    BindingMap found = new BindingMap(room, program, new int[0]);
+    near.forEachContaining(event, binding -> found.put(binding, new byte[0], 0));
+    found.forEach((binding, _, _) -> visitor.accept(binding));
+    found.clear();
+  }
+
+  private void fetchContaining(Binding event) {
     fetch(event);
-    if (archived > 0) {
+    if (archived > 0 && isPart(event)) {
       archive.take(hashAsPart(event), this::bringBack);
     }
-    near.forEachContaining(event, visitor);
+  }
+
+  /** Visits the entries that pass a test now, a page at a time. The visitor may change them. */
+  void forEachChosen(BiPredicate<Binding, byte[]> test, Consumer<Binding> visitor) {
+    BitSet pages = archived == 0 ? new BitSet() : archive.hold();
+    near.choose((key, value) -> test.test(key, value) ? 0 : BindingMap.UNCHOSEN).forEach(visitor);
+    for (int page : pages.stream().toArray()) {
+      archive.read(page).stream()
+          .filter(entry -> test.test(entry.binding(), entry.value()))
+          .forEach(entry -> visitor.accept(entry.binding()));
+      archive.release(pages, page);
+      relieve(true);
+    }
+  }
+
+  /** See {@link BindingMap#firstDueBy}. That binding is then also the first of {@link #near}. */
+  @Nullable Binding firstDueBy(long timeNs) {
+    for (int taken = 0;
+        archive.firstDueNs() <= timeNs && archive.firstDueNs() < near.firstDueNs();
+        taken++) {
+      relieve(taken == 0);
+      archive.takeFirst(this::bringBack);
+    }
+    return near.firstDueBy(timeNs);
   }
 
   /**
@@ -121,10 +192,10 @@ public final class SpillingMap {
    * Gives memory back, a little at a time.
    *
    * @param isShort whether entries should leave for the archive
-   * @param minBatch the least number that is worth moving together
    */
-  public void relieve(boolean isShort, int minBatch) {
-    if (isShort && near.size() >= NEAR_BATCHES * minBatch) {
+  public void relieve(boolean isShort) {
+    int minBatch = space.budget().minFrozenBatch();
+    if (isShort && near.size() - (keepsPartsNear ? near.partCount() : 0) >= NEAR_BATCHES * minBatch) {
       for (int left = Math.min(near.size(), MOST_BATCHES * minBatch); left > 0; ) {
         left -= archiveSome(left);
       }
@@ -134,7 +205,7 @@ public final class SpillingMap {
     }
   }
 
-  /** Moves at least one entry, and tells how many. */
+  /** Looks at one entry or more, moves those that may leave, and tells how many it looked at. */
   private int archiveSome(int most) {
     // It goes round, so that an entry which has just come back is no likelier to leave.
     hand = hand + most <= near.size() ? hand : 0;
@@ -146,13 +217,17 @@ public final class SpillingMap {
       bytes += last.binding().keys().length + last.value().length;
       bytes += HEAP_BYTES_PER_HASH * (1L + partMasks.length);
     }
+    int seen = entries.size();
+    entries.removeIf(entry -> keepsPartsNear && isPart(entry.binding()));
     entries.sort(Comparator.comparingLong(Entry::dueNs));
     archive.add(entries);
+    long digest = digest();
     for (Entry entry : entries) {
       near.remove(entry.binding());
       count(entry.binding(), 1);
     }
-    return entries.size();
+    archivedDigest = digest - near.digest();
+    return seen;
   }
 
   /** Frees the memory if nothing is left. */
@@ -168,6 +243,7 @@ public final class SpillingMap {
     archive.clear();
     archived = 0;
     archivedParts = 0;
+    archivedDigest = 0;
   }
 
   private void fetch(Binding binding) {
@@ -177,13 +253,19 @@ public final class SpillingMap {
   }
 
   private void bringBack(Entry entry) {
+    long digest = digest();
     near.put(entry.binding(), entry.value(), entry.dueNs());
+    archivedDigest = digest - near.digest();
     count(entry.binding(), -1);
   }
 
   private void count(Binding binding, int more) {
     archived += more;
-    archivedParts += Arrays.stream(partMasks).anyMatch(mask -> mask == binding.mask()) ? more : 0;
+    archivedParts += isPart(binding) ? more : 0;
+  }
+
+  private boolean isPart(Binding binding) {
+    return Arrays.stream(partMasks).anyMatch(mask -> mask == binding.mask());
   }
 
   private IntStream hashes(Binding binding) {

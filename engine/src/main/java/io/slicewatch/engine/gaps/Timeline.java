@@ -235,15 +235,6 @@ final class Timeline {
     return closedAllows(cause);
   }
 
-  /** Returns the latest end of a closed gap that allows a cause, or {@code Long.MIN_VALUE}. */
-  long lastClosedNs(Cause cause) {
-    return closed.stream()
-        .filter(entry -> entry.reach.overlaps(cause))
-        .mapToLong(entry -> entry.reach.untilNs())
-        .max()
-        .orElse(Long.MIN_VALUE);
-  }
-
   /** Takes the keys of gaps, but for those that have gone or have had another joined to them. */
   boolean narrow(GapNotice.Narrowed notice) {
     return narrowings.add(

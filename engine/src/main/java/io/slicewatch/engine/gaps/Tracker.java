@@ -32,15 +32,13 @@ final class Tracker {
   final Judge judge;
   final Cases cases;
   final Losses losses;
+  final Stores stores;
 
   private final Edges edges;
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
   private final Sidetracks sidetracks;
-
-  /** The keys of {@link #sidetracks}, which bear on withdrawals alone, and so not on the digest. */
-  private final BindingMap dropKeys;
 
   /**
    * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
@@ -67,8 +65,9 @@ final class Tracker {
     this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
-    this.dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
+    BindingMap dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
     sidetracks.keepKeysIn(dropKeys);
+    this.stores = new Stores(cases, judge.heldBack, dropKeys);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -146,7 +145,6 @@ final class Tracker {
     cases.table.trim();
     cases.lull.pass(timeNs);
     sidetracks.tidy(timeNs);
-    judge.heldBack.tidy(timeNs);
   }
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
@@ -179,7 +177,7 @@ final class Tracker {
     for (Binding next = cases.table.firstDueBy(timeNs);
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
-      long dueNs = cases.table.firstDueNs();
+      long dueNs = cases.table.near.firstDueNs();
       sidetracks.pass(dueNs, true);
       Case due = cases.get(next);
       due.pass(timeline, dueNs, judge);
@@ -455,7 +453,6 @@ final class Tracker {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
-    judge.heldBack.expire(atNs);
     timeline.bequeath(covered, cases.shape());
     judge.forgetWordings();
     timeline.dismiss(covered, atNs);
@@ -467,14 +464,16 @@ final class Tracker {
   void narrow(GapNotice.Narrowed notice) {
     reachNotice(notice.atNs());
     if (timeline.narrow(notice)) {
-      judge.heldBack.expire(notice.atNs());
-      judge.release(notice.atNs());
+      judge.release(Long.MIN_VALUE, notice.atNs());
     }
   }
 
   private void gapsShrank(List<Cause> before, long atNs) {
-    if (!before.equals(timeline.coverage())) {
-      judge.release(atNs);
+    List<Cause> after = timeline.coverage();
+    if (!before.equals(after)) {
+      List<Cause> gone = new ArrayList<>(before);
+      after.forEach(gone::remove);
+      judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
       cases.marks.keepOnly(timeline::allows);
       reconsider(atNs);
     }
@@ -502,13 +501,13 @@ final class Tracker {
    * Whether nothing here can give a verdict, if the rule has no row. Only rows and cases fail, and
    * a replaced text gets no fresh one, unless from an event that an older gap has yet to give up.
    */
-  boolean holdsNothing(long cutNs) {
+  boolean holdsNothing(long cutNs, long expiredNs) {
     long drainFromNs = cases.shape().version.drainFromNs();
     boolean isOver =
         cutNs >= drainFromNs
             ? cases.table.size() == 0 && !timeline.hasOpenGapBefore(drainFromNs)
             : interest().isIdle() && !timeline.hasOpenGap();
-    return isOver && judge.heldBack.isEmpty();
+    return isOver && judge.heldBack.latestNs() <= expiredNs;
   }
 
   private boolean holdsNoBinding() {
@@ -517,33 +516,17 @@ final class Tracker {
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
   long digest() {
-    long digest = timeline.digest(!presumption.isExact()) + presumption.digest();
-    for (BindingMap map : maps().values()) {
-      digest = digest * 31 + map.digest();
-    }
-    return digest;
-  }
-
-  /** All that is kept by binding, by its number in snapshots. Older ones also have a number 4. */
-  SortedMap<Integer, BindingMap> maps() {
-    return new TreeMap<>(
-        Map.of(
-            0, cases.table,
-            1, cases.marks.map(),
-            2, cases.abandoned.map(),
-            3, judge.heldBack.map(),
-            5, cases.lull.map(),
-            6, dropKeys));
+    return timeline.digest(!presumption.isExact()) + presumption.digest() + stores.digest();
   }
 
   /** Gives back the memory. */
   void close() {
-    maps().values().forEach(BindingMap::clear);
+    stores.clear();
     judge.close();
     marker.close();
   }
 
-  /** Writes all but the {@link #maps}. */
+  /** Writes all but the {@link #stores}. */
   void write(ByteWriter out) {
     timeline.write(out);
     presumption.write(out);
@@ -559,9 +542,11 @@ final class Tracker {
   /** Takes in the maps that followed that in formats 1 and 2. The first had no marks. */
   void readOldMaps(ByteReader in, Predicate<Binding> isWanted, boolean hasMarks, long cutNs) {
     in.skip(hasMarks ? 0 : 2);
-    DoubtCodec.readMap(in, cases.table, isWanted);
+    DoubtCodec.readMap(in, cases.table.near, isWanted);
     cases.abandoned.read(in, isWanted);
-    judge.heldBack.read(in, isWanted);
+    for (int left = in.readCount(); left > 0; left--) {
+      judge.heldBack.readOld(DoubtCodec.readBinding(in), in);
+    }
     if (hasMarks) {
       cases.marks.read(in, isWanted);
     } else if (!presumption.isExact()) {

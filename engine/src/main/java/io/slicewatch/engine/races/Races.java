@@ -12,13 +12,12 @@ import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.gaps.SpillingMap;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -72,8 +71,6 @@ public final class Races implements Lookahead, VerdictSink {
 
   private final Engine engine;
   private final VerdictSink sink;
-  private final Slabs slabs;
-  private final Pages pages;
   private final Room room = new Room();
   private final Glimpse scratch = new Glimpse();
 
@@ -107,12 +104,11 @@ public final class Races implements Lookahead, VerdictSink {
   private @Nullable KeyChains chains;
   private ChainKinds kinds = new ChainKinds(this::ofRule);
   private boolean hasSeenErrors;
+  private @Nullable VerdictId lastRacedSuspect;
   private Runnable whenApplied = () -> {};
 
   /** Reasons for an engine, which must send all its verdicts through here. */
-  public Races(Engine engine, Slabs slabs, Pages pages, VerdictSink sink) {
-    this.slabs = slabs;
-    this.pages = pages;
+  public Races(Engine engine, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
     Arrays.fill(gradeUntilNs, Long.MIN_VALUE);
@@ -436,10 +432,15 @@ public final class Races implements Lookahead, VerdictSink {
     } else if (verdict.isViolation()) {
       sink.accept(Verdicts.suspect(verdict, REASON, List.of()));
     } else {
-      races.holdBack(verdict);
+      lastRacedSuspect = verdict.id();
       sink.accept(verdict);
     }
     return true;
+  }
+
+  /** Whether a race bears on the suspect that a gap has just made, which so stays a suspect. */
+  public boolean bearsOnLastSuspect(VerdictId id) {
+    return id.equals(lastRacedSuspect);
   }
 
   /** Returns what is known of a rule's races in the stretch that is being applied. */
@@ -486,7 +487,7 @@ public final class Races implements Lookahead, VerdictSink {
   RuleRaces ofRule(int rule) {
     RuleRaces races = byRule[rule];
     if (races == null) {
-      races = new RuleRaces(engine, engine.program().rule(rule), room, slabs, pages, scratch);
+      races = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
       byRule[rule] = races;
     }
     return races;
@@ -558,7 +559,7 @@ public final class Races implements Lookahead, VerdictSink {
     boolean isShort = budget.isNearlyFull();
     for (int rule = keeping.nextSetBit(0); rule >= 0; rule = keeping.nextSetBit(rule + 1)) {
       SpillingMap raced = ofRule(rule).raced;
-      raced.relieve(isShort, budget.minFrozenBatch());
+      raced.relieve(isShort);
       keeping.set(rule, raced.size() > 0);
     }
   }

@@ -12,8 +12,6 @@ import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.gaps.SpillingMap;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -52,6 +50,7 @@ final class RuleRaces {
 
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
+   * Only older snapshots fill this, since such a violation is no longer held back.
    */
   final BindingMap heldBack;
 
@@ -65,13 +64,13 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, Slabs slabs, Pages pages, Glimpse scratch) {
+  RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
     this.deadlineFloor = new DeadlineFloor(steps);
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
-    this.raced = new SpillingMap(room, engine.program(), parts, slabs, pages);
+    this.raced = new SpillingMap(room, engine.program(), parts, engine.spillSpace());
     this.badTimes = new BindingMap(room, engine.program(), new int[0]);
     this.storedTimes = new StoredTimes(rule, badTimes);
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
@@ -208,13 +207,6 @@ final class RuleRaces {
   /** The ID of the suspect that a gap makes of a violation. */
   VerdictId underGap(Binding binding, long timeNs, VerdictId violation) {
     return Verdicts.id(binding, rule(), timeNs, violation.low());
-  }
-
-  void holdBack(Verdict suspect) {
-    Binding binding = Binding.of(rule(), suspect.binding());
-    byte[] ids = Objects.requireNonNullElse(heldBack.get(binding), new byte[0]);
-    ByteBuffer more = ByteBuffer.allocate(ids.length + Long.BYTES).put(ids);
-    heldBack.put(binding, more.putLong(suspect.id().low()).array(), Long.MAX_VALUE);
   }
 
   /** Whether a violation that a gap has let go of is one that a race bears on. */

@@ -21,6 +21,7 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.VerdictQueue;
+import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
@@ -47,6 +48,7 @@ public final class RowEngine implements Engine {
   private final Sources sources;
   private final int familySize;
   private final RowStore store = new RowStore();
+  private final SpillSpace spillSpace = new SpillSpace(store.slabs, store.pages);
   private final Spiller spiller = new Spiller(store);
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
@@ -73,11 +75,11 @@ public final class RowEngine implements Engine {
     this.sources = sources;
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
-    this.verdicts = new VerdictQueue(sink);
+    this.verdicts = new VerdictQueue(sink, spillSpace);
     this.caveats = new Caveats(this, verdicts);
-    this.races = new Races(this, store.slabs, store.pages, caveats);
+    this.races = new Races(this, caveats);
     this.watchers = new Watchers(new Doubts(this, range, races));
-    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
+    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes();
     Stepper stepper =
         new Stepper(
             store,
@@ -385,9 +387,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public boolean holdsNothing(int rule) {
+  public boolean holdsNothing(int rule, long expiredNs) {
     RuleRun run = runs[rule];
-    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule);
+    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule, expiredNs);
   }
 
   @Override
@@ -420,7 +422,8 @@ public final class RowEngine implements Engine {
   @Override
   public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
     store.pages.useStore(coldStore);
-    spiller.join(budget, races);
+    spillSpace.limitTo(budget);
+    spiller.join(budget, races, watchers.hooks);
   }
 
   @Override
@@ -482,6 +485,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public SpillSpace spillSpace() {
+    return spillSpace;
+  }
+
+  @Override
   public Races races() {
     return races;
   }
@@ -517,9 +525,8 @@ public final class RowEngine implements Engine {
       open = false;
       spiller.leave();
       races.close();
-      store.close();
       watchers.hooks.close();
-      verdicts.close();
+      store.close();
     }
   }
 

@@ -70,10 +70,11 @@ final class SnapshotReader implements Restore {
       int length = in.readCount();
       gaps.writeRaw(in.array(), in.skip(length), length);
     } else if (kind == Chunks.DOUBTS) {
-      engine.gaps().restoreEntries(in.readBytes());
+      engine.gaps().restoreEntries(in.readBytes(), this::isNew);
+      spiller.relieveAfterEntries();
     } else if (kind == Chunks.RACES) {
       engine.races().restoreEntries(in.readBytes());
-      spiller.relieveAfterRaces();
+      spiller.relieveAfterEntries();
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);
@@ -86,6 +87,13 @@ final class SnapshotReader implements Restore {
     } else {
       throw new IllegalArgumentException("a snapshot has chunks of another one");
     }
+  }
+
+  /** Whether a position is the engine's, and the present snapshot is the first to have it. */
+  private boolean isNew(long position) {
+    return engine.range().contains(position)
+        && ranges.getLast().contains(position)
+        && ranges.stream().filter(range -> range.contains(position)).count() == 1;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.races.Races;
 import java.util.BitSet;
@@ -36,6 +37,7 @@ final class Spiller {
   private final BitSet longIdle = new BitSet();
   private @Nullable MemoryBudget budget;
   private Runnable packRaces = () -> {};
+  private Runnable packDoubt = () -> {};
   private long reportedStateBytes;
   private long reportedResidentBytes;
   private long reportedHeapBytes;
@@ -47,7 +49,8 @@ final class Spiller {
     this.store = store;
   }
 
-  void join(MemoryBudget shared, Races keeper) {
+  void join(MemoryBudget shared, Races keeper, GapHooks gaps) {
+    packDoubt = gaps::relieve;
     budget = shared;
     packRaces = () -> keeper.relieve(shared);
   }
@@ -64,10 +67,10 @@ final class Spiller {
     spill(PAGES_IN_STEP, true);
   }
 
-  /** Does the same after a piece of what races keep. */
-  void relieveAfterRaces() {
+  /** Does the same after a piece of what races or gaps keep. */
+  void relieveAfterEntries() {
     packRaces.run();
-    spill(PAGES_IN_PAUSE, true);
+    spillInPause(true);
   }
 
   /** Also follows time, and a budget that other engines have tightened. */
@@ -80,7 +83,16 @@ final class Spiller {
       store.pages.takeUntouched(idle);
       longIdle.and(idle);
     }
-    spill(PAGES_IN_PAUSE, false);
+    spillInPause(false);
+  }
+
+  /** Doubt is dearer to bring back than rows are, so it goes only if they did not make room. */
+  private void spillInPause(boolean anyPage) {
+    spill(PAGES_IN_PAUSE, anyPage);
+    if (budget != null && budget.isFull()) {
+      packDoubt.run();
+      report(budget);
+    }
   }
 
   void leave() {

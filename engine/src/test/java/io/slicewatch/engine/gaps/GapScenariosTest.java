@@ -185,15 +185,15 @@ class GapScenariosTest extends Scenarios {
   }
 
   @ParameterizedTest
-  @CsvSource({"47, true", "50, false"})
-  void aViolationWaitsForADayFromItsGapsEnd(int dismissedHour, boolean isReported) {
+  @CsvSource({"47", "50", "9000"})
+  void aViolationWaitsForADismissalHoweverLongAgoItsGapEnded(int dismissedHour) {
     trace.hold(0, "a", "h");
     retire(5, 25 * 3600, "capture");
     trace.notice(new Dismissed(at(dismissedHour * 3600), GAP));
 
-    List<Verdict> verdicts = Fleet.plain(program).run(trace.inputs(), at(60 * 3600));
+    List<Verdict> verdicts = Fleet.plain(program).run(trace.inputs(), at(9001 * 3600));
 
-    assertThat(verdicts.stream().anyMatch(Verdict::isViolation)).isEqualTo(isReported);
+    assertThat(verdicts).filteredOn(Verdict::isViolation).hasSize(1);
   }
 
   @Test

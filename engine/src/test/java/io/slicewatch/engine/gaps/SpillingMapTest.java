@@ -8,6 +8,8 @@ import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.SpillSpace;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.wire.Keys;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,10 +25,12 @@ final class SpillingMapTest {
     Slabs slabs = new Slabs();
     try (Pages pages = new Pages(slabs)) {
       pages.useStore(HeapColdStore::new);
-      SpillingMap map = new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], slabs, pages);
+      SpillSpace space = new SpillSpace(slabs, pages);
+      space.limitTo(new MemoryBudget(1));
+      SpillingMap map = new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], space);
       for (Binding binding : alike) {
         map.put(binding, binding.keys(), Long.MAX_VALUE);
-        map.relieve(true, 1);
+        map.relieve(true);
         while (pages.residentPages() > 0) {
           pages.spill(pages.nextResident(0));
         }
@@ -67,11 +71,11 @@ final class SpillingMapTest {
     public static void main(String[] args) {
       Slabs slabs = new Slabs();
       SpillingMap map =
-          new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], slabs, new Pages(slabs));
+          new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], new SpillSpace(slabs, new Pages(slabs)));
       for (int i = 0; i < 32_000; i++) {
         map.put(key(i), new byte[2000], i);
       }
-      map.relieve(true, 2000);
+      map.relieve(true);
       System.out.println(map.near.size() == 0 ? "0 are near" : "some are near");
     }
   }
