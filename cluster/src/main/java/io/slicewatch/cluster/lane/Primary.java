@@ -13,9 +13,9 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import java.util.List;
@@ -63,7 +63,9 @@ final class Primary implements ClientListener {
 
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
-  private final PostWatch postWatch;
+  private final PostedTypes postedTypes;
+  private final PostTrouble postTrouble;
+  private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
   private final Posts posts;
@@ -114,7 +116,7 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(draft.state(), gaps, clock, majority, newLane);
+    watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
     registry = new Registry(draft, watch, gaps);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new Intake(draft, watch, gaps, ruleFrontiers);
@@ -122,14 +124,26 @@ final class Primary implements ClientListener {
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
-    postWatch = new PostWatch(context, clock, services.programs(), draft, gaps);
-    if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
-      postWatch.postsMayBeLost();
+    postedTypes = new PostedTypes(clock, draft);
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
+    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
+    if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
+      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps);
-    posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
+    posts =
+        new Posts(
+            draft,
+            clock,
+            postedSources,
+            watch,
+            intake,
+            postedTypes,
+            postTrouble,
+            postWatermark,
+            refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
 
@@ -186,7 +200,10 @@ final class Primary implements ClientListener {
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
-        postWatch.dismissed(dismiss.gapId());
+        postTrouble.dismissed(dismiss.gapId());
+        if (dismiss.gapId() == Gap.ALL) {
+          postWatermark.forgetOverdueNodes();
+        }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
@@ -200,9 +217,9 @@ final class Primary implements ClientListener {
           context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> forerunners.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
-      case Post.Expect expect -> postWatch.expect(expect.types());
+      case Post.Expect expect -> postedTypes.add(expect.types());
       case PostDesk.Report report -> {
-        postWatch.heard(from.node(), report);
+        postWatermark.heard(from.node(), report);
         newcomers.heard(from.node(), report.bootId());
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
@@ -320,12 +337,8 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    long misfitsBefore = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs);
+    source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
-    long unfit = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs) - misfitsBefore;
-    if (unfit > 0) {
-      refusals.refused(frame.firstSequence(), (int) unfit, DropReason.MALFORMED);
-    }
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
       heldBackFrames++;
       watch.heldBack(source);
@@ -371,9 +384,9 @@ final class Primary implements ClientListener {
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
     majority.ask(map, lane);
-    postWatch.ask(map);
+    postWatermark.ask(map);
     newcomers.ask(map);
-    boolean asksNodes = majority.isAsking() || postWatch.isWatching();
+    boolean asksNodes = majority.isAsking() || !postedTypes.all().isEmpty();
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
@@ -392,8 +405,9 @@ final class Primary implements ClientListener {
         postedSources.declareToAll(marks.newestTypes(map));
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
-      next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
-      draft.frontier(marks.mark(map, postWatch.tellScouts(next), draft.state().greatestNs()));
+      next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
+      draft.frontier(
+          marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
   }
@@ -440,7 +454,7 @@ final class Primary implements ClientListener {
         committed.frontier(),
         admission.pressure(),
         watch.waitsForNewcomers() || newcomers.areAwaited(),
-        postWatch.awaited(),
+        postWatermark.overdueNodes(),
         state.openSources(),
         connections,
         committed.accepted(),

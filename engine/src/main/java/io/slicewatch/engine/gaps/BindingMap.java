@@ -189,7 +189,7 @@ public final class BindingMap {
    * @param rank gives an entry's place in the order, or {@link #UNCHOSEN}
    */
   Stream<Binding> choose(ToLongBiFunction<Binding, byte[]> rank) {
-    BindingMap chosen = new BindingMap(room, keyHasher, new int[0], (_, _, _) -> 0);
+    BindingMap chosen = newScratch();
     forEach((binding, value, _) -> {
       long place = rank.applyAsLong(binding, value);
       if (place != UNCHOSEN) {
@@ -197,6 +197,11 @@ public final class BindingMap {
       }
     });
     return Stream.generate(chosen::takeFirst).limit(chosen.size());
+  }
+
+  /** Returns an empty map in the same room, with no digest and no index of parts. */
+  BindingMap newScratch() {
+    return new BindingMap(room, keyHasher, new int[0], (_, _, _) -> 0);
   }
 
   private Binding takeFirst() {

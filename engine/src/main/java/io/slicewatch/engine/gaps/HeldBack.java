@@ -144,7 +144,7 @@ final class HeldBack {
         Long.MIN_VALUE,
         held -> {
           if (held.cause.untilNs() < goneFromNs
-              || (timeline.allows(held.cause) && !timeline.spares(held.binding, held.timeNs, held.cause, shape))
+              || (timeline.allows(held.cause) && !timeline.spares(held.timeNs, held.cause, shape))
               || isStillHeld.test(held.cause)) {
             return held.cause;
           }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.gaps.Archive.Entry;
@@ -39,8 +40,7 @@ public final class SpillingMap {
   final BindingMap near;
   final Archive archive;
 
-  private final Room room;
-  private final Program program;
+  private final Hasher64 keyHasher;
   private final SpillSpace space;
   private final int[] partMasks;
   private boolean keepsPartsNear;
@@ -56,8 +56,7 @@ public final class SpillingMap {
 
   private SpillingMap(
       Room room, Program program, int[] partMasks, SpillSpace space, BindingMap.Fingerprint print) {
-    this.room = room;
-    this.program = program;
+    this.keyHasher = program.keyHasher();
     this.space = space;
     this.partMasks = partMasks;
     this.near = new BindingMap(room, program, partMasks, print);
@@ -124,7 +123,7 @@ public final class SpillingMap {
       return;
     }
     // A visitor that only reads may yet bring back a page, and so change the near map.
-    BindingMap found = new BindingMap(room, program, new int[0]);
+    BindingMap found = near.newScratch();
     near.forEachContaining(event, binding -> found.put(binding, new byte[0], 0));
     found.forEach((binding, _, _) -> visitor.accept(binding));
     found.clear();
@@ -248,7 +247,7 @@ public final class SpillingMap {
 
   private void fetch(Binding binding) {
     if (archived > 0 && !near.has(binding)) {
-      archive.take(hash(binding.mask(), binding.hash(program)), this::bringBack);
+      archive.take(hash(binding.mask(), binding.hash(keyHasher)), this::bringBack);
     }
   }
 
@@ -270,7 +269,7 @@ public final class SpillingMap {
 
   private IntStream hashes(Binding binding) {
     return IntStream.concat(
-        IntStream.of(hash(binding.mask(), binding.hash(program))),
+        IntStream.of(hash(binding.mask(), binding.hash(keyHasher))),
         Arrays.stream(partMasks)
             .filter(mask -> mask != binding.mask() && RuleShape.inside(mask, binding.mask()))
             .map(mask -> hashAsPart(binding.project(mask))));
@@ -278,7 +277,7 @@ public final class SpillingMap {
 
   /** It differs from the part's own, so that asking for a parent brings back no child. */
   private int hashAsPart(Binding part) {
-    return hash(~part.mask(), part.hash(program));
+    return hash(~part.mask(), part.hash(keyHasher));
   }
 
   /** Two that differ here also differ in an index. */

@@ -461,13 +461,6 @@ final class Tracker {
     gapsShrank(before, atNs);
   }
 
-  void narrow(GapNotice.Narrowed notice) {
-    reachNotice(notice.atNs());
-    if (timeline.narrow(notice)) {
-      judge.release(Long.MIN_VALUE, notice.atNs());
-    }
-  }
-
   private void gapsShrank(List<Cause> before, long atNs) {
     List<Cause> after = timeline.coverage();
     if (!before.equals(after)) {

@@ -21,9 +21,6 @@ import java.util.stream.Stream;
 
 /** Judges the verdicts of one binding of one rule, step by step. */
 final class BindingJudge {
-  /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
-  private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
-
   private static final int LISTED = 12;
   private static final long LISTED_AFTER_NS = SECONDS.toNanos(1);
 
@@ -193,8 +190,6 @@ final class BindingJudge {
     }
     late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
-    certain.removeIf(
-        window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);

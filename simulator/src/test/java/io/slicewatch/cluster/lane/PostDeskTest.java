@@ -2,6 +2,8 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
@@ -12,8 +14,10 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,12 +85,17 @@ class PostDeskTest {
   void andEveryLaneIsToldThatAPostWasTurnedAway() {
     answer(BUSY);
     answer(BUSY);
-    operator.ask(PostDesk.address(node), new PostDesk.Ask(), answers::add);
-    world.runFor(Duration.ofMillis(300));
+    Set<Address> told = new HashSet<>();
+    world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (message instanceof PostDesk.Report report && report.keptOut() != null) {
+            told.add(to);
+          }
+        });
+    world.runFor(Duration.ofMillis(500));
 
-    assertThat(answers.getLast())
-        .isInstanceOfSatisfying(
-            PostDesk.Report.class, report -> assertThat(report.turnedAwayNs()).isPositive());
+    assertThat(told).containsAll(cluster.map().lanes().stream().map(LogChain::primary).toList());
   }
 
   private void answer(LaneMessage answer) {
