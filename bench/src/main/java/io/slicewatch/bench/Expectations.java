@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 
 /** Matches the verdicts that arrive with the violations that were planted, one by one. */
 final class Expectations {
+  private static final int LEAST_SAMPLED_LOSS = 1_000_000;
   private static final int EXAMPLES = 5;
 
   /**
@@ -48,6 +49,7 @@ final class Expectations {
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
   private final Fingerprints doubted = new Fingerprints();
+  private final Map<String, Long> mostLost = new HashMap<>();
   private final Map<String, Long> massLossFromNs = new HashMap<>();
   private final Map<Integer, Long> longestMsBySecond = new HashMap<>();
   private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
@@ -107,8 +109,12 @@ final class Expectations {
     note("inconclusive: " + rule + " " + binding + ": " + reason);
   }
 
-  /** After a mass loss, the contract lets a rule list only a sample of its suspects. */
-  synchronized void massLoss(String rule, long fromNs) {
+  /**
+   * A rule that has lost a million events may list only a sample of its suspects. Each report gives
+   * the size of its loss so far, so their sum is at least what the rule has lost.
+   */
+  synchronized void massLoss(String rule, long fromNs, long size) {
+    mostLost.merge(rule, size, Long::sum);
     massLossFromNs.merge(rule, fromNs, Math::min);
   }
 
@@ -164,7 +170,7 @@ final class Expectations {
   private boolean mustCome(Identity identity, Expected expected) {
     return !expected.excused
         && !doubted.contains(identity.rule() + " " + identity.binding())
-        && expected.time.latestNs() < massLossFromNs.getOrDefault(identity.rule(), Long.MAX_VALUE);
+        && (mostLost.getOrDefault(identity.rule(), 0L) < LEAST_SAMPLED_LOSS || expected.time.latestNs() < massLossFromNs.getOrDefault(identity.rule(), Long.MAX_VALUE));
   }
 
   private Stream<Identity> lost(long judgedNs) {

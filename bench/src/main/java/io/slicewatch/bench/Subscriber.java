@@ -90,7 +90,7 @@ final class Subscriber implements AutoCloseable {
       return;
     }
     if (keys.isEmpty() && verdict.has("lost_events")) {
-      expectations.massLoss(rule, timeNs);
+      expectations.massLoss(rule, timeNs, verdict.required("lost_events").asLong());
     }
     if (Ids.ownerOf(owning, parts) != part) {
       return;

@@ -65,10 +65,10 @@ class ExpectationsTest {
 
   @Test
   void massLossExcusesOnlyLaterAlertsOfItsRule() {
-    expectations.massLoss("rule", 21);
-    expectations.massLoss("other", 0);
+    expectations.massLoss("rule", 21, 1_000_000);
+    expectations.massLoss("other", 0, 1_000_000);
     assertThat(failures()).containsExactly("1 alerts never came");
-    expectations.massLoss("rule", 5);
+    expectations.massLoss("rule", 5, 1_000_000);
     assertThat(failures()).isEmpty();
   }
 

@@ -63,7 +63,24 @@ class MassLossesTest {
     assertThat(subscriber.violations())
         .extracting(Verdict::binding)
         .containsExactly(Map.of("hold", "afterwards"));
-    assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect).hasSizeLessThan(2_500);
+    assertThat(subscriber.verdicts())
+        .hasSizeLessThan((int) captures.dropped() + 1_250)
+        .filteredOn(Verdict::suspect)
+        .hasSize((int) captures.dropped());
+  }
+
+  @Test
+  void suspectsAreSampledOnceSeparateLossesAddUpToAMillion() {
+    Application holds = connect("holds", "hold", 4 << 20);
+    Application captures = connect("captures", "capture", 1 << 16);
+    for (String round : List.of("first", "second")) {
+      IntStream.range(0, 100).forEach(i -> holds.emit("hold", Map.of("hold", round + i)));
+      run(2);
+      emit(captures, "capture", 520_000);
+      run(40);
+    }
+
+    assertThat(subscriber.verdicts()).filteredOn(Verdict::suspect).hasSizeBetween(100, 102);
   }
 
   @Test

@@ -30,6 +30,7 @@ final class GapPool {
     long fromNs = Long.MAX_VALUE;
     long untilNs = Long.MIN_VALUE;
     long lostEvents;
+    long addedEvents;
 
     Joined(String source) {
       this.source = source;
@@ -51,8 +52,9 @@ final class GapPool {
    *
    * @param gap describes it, and has for its ID the source's open gap, or 0
    * @param lostEvents the size so far of the mass loss that it is part of, or 0
+   * @param addedEvents how many of those are in this stretch
    */
-  void add(Gap gap, long untilNs, long lostEvents) {
+  void add(Gap gap, long untilNs, long lostEvents, long addedEvents) {
     long frontierNs = draft.state().frontier().ofAny(gap.types());
     Kind kind =
         new Kind(gap.reason(), lostEvents > 0, frontierNs, gap.fromNs() <= frontierNs, gap.id());
@@ -64,6 +66,7 @@ final class GapPool {
     joined.fromNs = Math.min(joined.fromNs, gap.fromNs());
     joined.untilNs = Math.max(joined.untilNs, Math.max(gap.fromNs(), untilNs));
     joined.lostEvents = Math.max(joined.lostEvents, lostEvents);
+    joined.addedEvents += Math.clamp(addedEvents, 0, lostEvents);
   }
 
   /** Forgets the silences inside an open gap, whose own end is about to say the same. */
@@ -83,7 +86,7 @@ final class GapPool {
       long placeNs = Math.max(joined.fromNs, kind.frontierNs + 1);
       draft.gap(
           new GapNotice.Stretch(placeNs, gap, joined.untilNs, joined.lostEvents)
-              .during(kind.openGapId));
+              .during(kind.openGapId).adding(joined.addedEvents));
     });
     pending.clear();
   }

@@ -183,7 +183,7 @@ final class SourceGaps {
       pool.add(
           new Gap(source.gapId, source.info.name(), types, fromNs, reason),
           untilNs,
-          massLoss.lostEvents());
+          massLoss.lostEvents(), count);
     }
     return isMassLoss;
   }
@@ -204,7 +204,7 @@ final class SourceGaps {
   /** Takes a gap that has for its ID its source's open gap, or 0. */
   void stretch(Gap told, long untilNs) {
     if (isOneOfMany()) {
-      pool.add(told, untilNs, 0);
+      pool.add(told, untilNs, 0, 0);
     } else {
       Gap gap = new Gap(newId(), told.source(), told.types(), told.fromNs(), told.reason());
       draft.gap(
@@ -215,7 +215,7 @@ final class SourceGaps {
 
   /** Records the events of one refused post that has too many for their keys to be logged. */
   void massLoss(Gap told, long count, long untilNs) {
-    pool.add(told, untilNs, count);
+    pool.add(told, untilNs, count, count);
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
@@ -250,7 +250,7 @@ final class SourceGaps {
       pool.add(
           new Gap(source.gapId, source.info.name(), types, source.sinceNs, Gap.Reason.SILENT),
           untilNs,
-          0);
+          0, 0);
     }
     end(source, phase);
   }

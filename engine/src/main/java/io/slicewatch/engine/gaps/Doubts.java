@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Doubts implements GapHooks {
   private static final int FORMAT = 5;
+  private static final int FORMAT_WITHOUT_LOSSES = 4;
   private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
@@ -221,7 +222,7 @@ public final class Doubts implements GapHooks {
 
   private void open(RuleVersion rule, Stretch news) {
     Gap gap = news.gap().seenBy(rule, news.atNs());
-    Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
+    Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()).adding(news.addedEvents());
     if (Collections.disjoint(stretch.gap().types(), rule.eventNames())) {
       return;
     }
@@ -425,6 +426,7 @@ public final class Doubts implements GapHooks {
       out.writeVarint(rule);
       tracker.write(out);
       tracker.cases.lull.write(out);
+      tracker.judge.lossTally.write(out);
     }
     herald.write(out);
     return out.toArray();
@@ -465,7 +467,9 @@ public final class Doubts implements GapHooks {
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
-      if (format < FORMAT_WITHOUT_OVERHANGS) {
+      if (format > FORMAT_WITHOUT_LOSSES) {
+        tracker.judge.lossTally.read(in);
+      } else if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));
       }

@@ -12,9 +12,9 @@ final class Explanations {
       " A total has missed an amount, so only a dismissal ends this doubt.";
 
   static final String MASS_LOSS =
-      " This stands for every binding that the loss may have touched. For ten minutes only a"
-          + " sample of its suspects is listed, and `slicewatch inspect` tells whether a binding is"
-          + " in doubt.";
+      " This stands for every binding that the loss may have touched. If the rule has lost a million"
+          + " events in ten minutes, only a sample of the suspects is listed. `slicewatch inspect`"
+          + " tells whether a binding is in doubt.";
 
   private Explanations() {}
 

@@ -36,7 +36,10 @@ final class GapCodec {
   /** A stretch that names its sources' open gap. It sorts as any other. */
   private static final int STRETCH_DURING = 6;
 
-  private static final int MAX_FIXED_BYTES = 56;
+  /** The same, and then how many events it adds to a mass loss. */
+  private static final int STRETCH_ADDING = 7;
+
+  private static final int MAX_FIXED_BYTES = 64;
   private static final int MAX_UTF8_BYTES = 3;
   private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
 
@@ -62,7 +65,10 @@ final class GapCodec {
       return encodeAsLogged(word);
     }
     ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
-    if (notice instanceof Stretch stretch && stretch.openGapId() != 0) {
+    if (notice instanceof Stretch piece && piece.addedEvents() != 0) {
+      out.put((byte) VERSION).put((byte) STRETCH_ADDING).putLong(notice.atNs());
+      out.putLong(piece.openGapId()).putLong(piece.addedEvents());
+    } else if (notice instanceof Stretch stretch && stretch.openGapId() != 0) {
       out.put((byte) VERSION).put((byte) STRETCH_DURING).putLong(notice.atNs());
       out.putLong(stretch.openGapId());
     } else {
@@ -117,9 +123,10 @@ final class GapCodec {
         case STRETCH ->
             new Stretch(
                 atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
-        case STRETCH_DURING -> {
+        case STRETCH_DURING, STRETCH_ADDING -> {
           long openGapId = in.getLong();
-          yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong()).during(openGapId);
+          long addedEvents = kind == STRETCH_ADDING ? in.getLong() : 0;
+          yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong()).during(openGapId).adding(addedEvents);
         }
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
         case NARROWED -> new Ended(atNs, Gap.ALL, atNs, false);

@@ -59,9 +59,10 @@ public sealed interface GapNotice {
    * @param parts if a shard has {@link Joined} gaps into this, the IDs of those that still count.
    *     They are never logged
    * @param openGapId the gap that its sources had open when they told of it, or 0
+   * @param addedEvents how many of the lost events are in this piece, or 0 if that is not known
    */
   record Stretch(
-      long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId)
+      long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId, long addedEvents)
       implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;
@@ -75,12 +76,17 @@ public sealed interface GapNotice {
     }
 
     Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts) {
-      this(atNs, gap, untilNs, lostEvents, parts, 0);
+      this(atNs, gap, untilNs, lostEvents, parts, 0, 0);
     }
 
     /** Says which gap its sources had open, since one that they share names none of them. */
     public Stretch during(long silenceId) {
-      return new Stretch(atNs, gap, untilNs, lostEvents, parts, silenceId);
+      return new Stretch(atNs, gap, untilNs, lostEvents, parts, silenceId, addedEvents);
+    }
+
+    /** Says how many events this piece adds to its mass loss. */
+    public Stretch adding(long events) {
+      return new Stretch(atNs, gap, untilNs, lostEvents, parts, openGapId, events);
     }
 
     Stretch withParts(List<Long> others) {

@@ -35,10 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class Judge implements Case.TimerListener {
   static final int MAX_GAPS_NAMED = 4;
 
-  /** About this many suspects are listed for a mass loss that makes one of each lost event. */
-  private static final int SAMPLE_SIZE = 250;
-
-  private static final long SAMPLED_FOR_NS = 600_000_000_000L;
   private static final int REMEMBERED_WORDINGS = 64;
 
   /** One gap, and the trigger of its drops or else {@link Step#TIMER}. */
@@ -47,6 +43,7 @@ final class Judge implements Case.TimerListener {
   private record Wording(String message, String reason, List<Verdict.Gap> gaps) {}
 
   final HeldBack heldBack;
+  final LossTally lossTally = new LossTally();
   private final Cases cases;
   private final Edges edges;
   private final Engine rows;
@@ -346,10 +343,8 @@ final class Judge implements Case.TimerListener {
     }
   }
 
-  /** Whether a suspect is listed. Of those that hang on a recent mass loss, only a sample is. */
   private boolean isListed(VerdictId id, long timeNs, Cause cause) {
-    long lostEvents = cases.timeline.lostEventsAllowing(cause, timeNs - SAMPLED_FOR_NS);
-    return lostEvents == 0 || Long.remainderUnsigned(id.high(), lostEvents) < SAMPLE_SIZE;
+    return lossTally.lists(id, timeNs, cause, cases.timeline);
   }
 
   /**

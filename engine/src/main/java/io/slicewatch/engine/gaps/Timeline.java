@@ -254,17 +254,16 @@ final class Timeline {
     return null;
   }
 
-  /**
-   * Returns the size of the largest mass loss that allows a cause and lasted until a time, or 0.
-   */
-  long lostEventsAllowing(Cause cause, long sinceNs) {
-    long lostEvents = 0;
+  /** Whether a mass loss that lasted until a time allows a cause. */
+  boolean massLossAllows(Cause cause, long sinceNs) {
     for (Entry entry : closed) {
-      if (entry.reach.overlaps(cause) && entry.reach.untilNs() >= sinceNs) {
-        lostEvents = Math.max(lostEvents, entry.stretch.lostEvents());
+      if (entry.stretch.isMassLoss()
+          && entry.reach.overlaps(cause)
+          && entry.reach.untilNs() >= sinceNs) {
+        return true;
       }
     }
-    return lostEvents;
+    return false;
   }
 
   /** Whether an overflow could have held an event of one type at a time, and replays imagine so. */

@@ -406,6 +406,7 @@ final class Tracker {
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     timeline.add(stretch, types);
+    judge.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     sidetracks.doubted(fromNs, atNs);
     if (isTooLate) {

@@ -12,13 +12,15 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is reported of a loss that is too large to report binding by binding. */
 class MassLossTest extends Scenarios {
   private static final int LOST = 20_000;
 
   @Test
-  void itIsReportedWithItsSizeAndASampleOfItsSuspectsAndTakesNoMemory() {
+  void itIsReportedWithItsSizeAndAllItsSuspectsAndTakesNoMemory() {
     holds(1, "h", LOST);
     trace.notice(loss(GAP, 2, "capture", LOST)).hold(11, "a", "afterwards");
     Fleet early = Fleet.plain(program);
@@ -31,12 +33,46 @@ class MassLossTest extends Scenarios {
         .filteredOn(verdict -> verdict.binding().isEmpty())
         .hasSize(3)
         .allMatch(verdict -> verdict.lostEvents() == LOST);
-    assertThat(verdicts).filteredOn(Verdict::suspect).hasSizeBetween(150, 350);
+    assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(LOST);
     assertThat(verdicts(SETTLED))
         .filteredOn(summary -> !summary.endsWith("inconclusive"))
         .containsExactly("afterwards 41 neither captured nor released");
     assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
         .isEqualTo(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, capture, 500000, true",
+    "400, capture, 499999, false",
+    "0, capture, 500000, false",
+    "400, reopen, 500000, false"
+  })
+  void suspectsAreSampledOnlyOnceTheRulesTypesHaveLostAMillionInTenMinutes(
+      int earlierSecond, String earlierType, int earlierSize, boolean isSampled) {
+    trace.notice(loss(GAP, earlierSecond, earlierType, earlierSize));
+    holds(700, "h", 200);
+    trace.notice(loss(GAP + 1, 701, "capture", 5_000_000).adding(500_000));
+    trace.hold(710, "a", "afterwards");
+
+    List<Verdict> verdicts = run();
+
+    assertThat(verdicts)
+        .filteredOn(Verdict::suspect)
+        .hasSizeBetween(isSampled ? 0 : 200, isSampled ? 3 : 200);
+    assertThat(verdicts(SETTLED)).contains("afterwards 740 neither captured nor released");
+    for (int seed = 0; seed < 20; seed++) {
+      assertThat(Fleet.restless(program, new SplittableRandom(seed)).run(trace.inputs(), at(1_000)))
+          .isEqualTo(verdicts);
+    }
+  }
+
+  @Test
+  void aSampledSuspectIsListedWithAChanceOf250InTheLoss() {
+    holds(1, "h", 100_000);
+    trace.notice(loss(GAP, 2, "capture", 1_000_000));
+
+    assertThat(run()).filteredOn(Verdict::suspect).hasSizeBetween(10, 45);
   }
 
   @Test
@@ -77,7 +113,7 @@ class MassLossTest extends Scenarios {
                 """));
     Gap late = new Gap(GAP, "busy", List.of("hold", "capture"), at(60), Gap.Reason.LATE);
     Gap delay = new Gap(GAP + 1, "http", List.of("hold"), at(62), Gap.Reason.DELAYED);
-    trace.notice(new Stretch(at(60), late, at(61), 1_000_000));
+    trace.notice(new Stretch(at(60), late, at(61), 1_000_000).adding(1_000_000));
     trace.notice(new Stretch(at(62), delay, at(80)));
     holds(55, "sampled", 30);
     holds(78, "listed", 30);
@@ -106,6 +142,6 @@ class MassLossTest extends Scenarios {
 
   private static Stretch loss(long id, int second, String type, long lostEvents) {
     Gap gap = new Gap(id, "busy", List.of(type), at(second), Gap.Reason.OVERFLOW);
-    return new Stretch(at(second), gap, at(second + 1), lostEvents);
+    return new Stretch(at(second), gap, at(second + 1), lostEvents).adding(lostEvents);
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 /** Compares the verdicts that readers got with those that the {@link Oracle} expects. */
 final class VerdictCheck {
   private static final int MOST_KEYED_DROPS = 1000;
+  private static final int LEAST_SAMPLED_LOSS = 1_000_000;
   private static final int SAMPLE_SIZE = 250;
 
   private record Failure(Slice slice, String message) {}
@@ -79,7 +80,7 @@ final class VerdictCheck {
   }
 
   /**
-   * Checks the size of a rule's mass loss and the sample of its suspects, and notes their slices.
+   * Checks the size of a rule's mass loss and the listing of its suspects, and notes their slices.
    *
    * @param dropped how many events the history shows to have been lost
    * @param lives when the slices that fail, and that those losses may have touched, were live
@@ -105,10 +106,10 @@ final class VerdictCheck {
     inMassLoss.addAll(touched);
     long listed =
         verdicts.stream().map(Verdict::slice).filter(touched::contains).distinct().count();
-    double expected = (double) touched.size() * SAMPLE_SIZE / size;
+    double sample = (double) touched.size() * SAMPLE_SIZE / dropped;
     findings.require(
         Promise.NO_LOST_ALERT,
-        listed >= expected - 5 * Math.sqrt(expected),
+        listed >= (dropped < LEAST_SAMPLED_LOSS ? touched.size() : sample - 5 * Math.sqrt(sample)),
         () -> "only " + listed + " of a mass loss's " + touched.size() + " suspects are listed");
   }
 

@@ -51,6 +51,8 @@ class CheckerTest {
     story.entries.add(new Entry.Closed("r-straggler", 2000, 800, 1200, "WITH_GAPS"));
     story.sent("ask", "", "r-within", 0, 55_000);
     story.massLoss("answered", 1200, 55_500, 60_000);
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_LOST_ALERT);
+    story.doubt("suspect", "answered", "r-within", 56_000, "late");
     assertThat(Checker.check(story.history()).broken()).isEmpty();
 
     story.massLoss("answered", 1201, 55_500, 60_000);

@@ -87,9 +87,6 @@ final class ClockFaults {
   }
 
   void suspendSource(String what, Client client, Duration longest) {
-    tenants.stream()
-        .filter(tenant -> tenant.clients().contains(client))
-        .forEach(tenant -> tenant.history().noteSuspended(client.name()));
     suspend(what, client.host(), longest, MOST_SOURCE_ERROR, List.of(client));
   }
 

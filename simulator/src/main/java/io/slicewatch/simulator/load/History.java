@@ -42,7 +42,6 @@ public final class History {
   private long guessNs;
   private long regainedAtNs;
   private final BitSet givenUp = new BitSet();
-  private final Set<String> suspended = new HashSet<>();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
@@ -104,14 +103,6 @@ public final class History {
 
   void noteGivenUp(Emission emission) {
     givenUp.set(emission.serial());
-  }
-
-  public boolean wasSuspended(String client) {
-    return suspended.contains(client);
-  }
-
-  public void noteSuspended(String client) {
-    suspended.add(client);
   }
 
   public boolean hadWrongNodeClocks() {

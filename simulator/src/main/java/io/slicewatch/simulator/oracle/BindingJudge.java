@@ -30,11 +30,10 @@ final class BindingJudge {
    * @param anyFromNs the first gap of any kind, a new text's past included
    * @param lastingFromNs the first that never proves empty
    * @param toldLateFromNs the first that the cluster may hear of after it has judged that time
-   * @param massLossFromNs the first whose suspects may be sampled
    */
-  record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs, long massLossFromNs) {
+  record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs) {
     static final Gaps NONE =
-        new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+        new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private final Map<String, String> binding;
@@ -98,7 +97,7 @@ final class BindingJudge {
   }
 
   private void checkAgainstAccepted(List<Finding> expected) {
-    long completeUntilNs = noLaterThan(Math.min(lossNs, gaps.massLossFromNs()));
+    long completeUntilNs = noLaterThan(lossNs);
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;

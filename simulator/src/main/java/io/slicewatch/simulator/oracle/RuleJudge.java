@@ -164,27 +164,17 @@ final class RuleJudge {
             .mapToLong(version -> version.fromNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    long massLossNs = massLossNs(TrueEvent::earliestNs);
+    long massLossNs = massLossNs();
     return new BindingJudge.Gaps(
         Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
         Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
-        firstGapNs(gap -> gap.cause() != Cause.SILENCE),
-        massLossNs(this::earliestPlaceNs));
+        firstGapNs(gap -> gap.cause() != Cause.SILENCE));
   }
 
-  private long massLossNs(ToLongFunction<TrueEvent> placeNs) {
+  private long massLossNs() {
     LongSummaryStatistics lost =
-        trace.events().stream().filter(e -> !e.isAccepted()).mapToLong(placeNs).summaryStatistics();
+        trace.events().stream().filter(e -> !e.isAccepted()).mapToLong(TrueEvent::earliestNs).summaryStatistics();
     return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
-  }
-
-  /** A source that was suspended stamps its events early, and their loss is placed there. */
-  private long earliestPlaceNs(TrueEvent lost) {
-    long readingNs = lost.emission().readingNs();
-    if (readingNs == 0 || !tenant.history().wasSuspended(lost.emission().client())) {
-      return lost.earliestNs();
-    }
-    return lost.earliestNs() - Math.max(0, lost.timeNs() - scale.toTrueTime(readingNs));
   }
 
   private long firstGapNs(Predicate<History.PossibleGap> chosen) {

@@ -85,7 +85,7 @@ final class MassLosses {
     long id = Positions.eventHash(sources.fingerprint(source), run.firstSequence) | 1;
     List<String> types = run.types.stream().mapToObj(type -> program.type(type).name()).toList();
     Gap gap = new Gap(id, sources.name(source), types, run.fromNs, Gap.Reason.OVERFLOW);
-    return new Stretch(run.fromNs, gap, run.untilNs, run.lines);
+    return new Stretch(run.fromNs, gap, run.untilNs, run.lines).adding(run.lines);
   }
 
   private boolean standsFor(int source, long sequence) {

@@ -103,7 +103,7 @@ class TraceCheckTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 1_001, 30_000})
-  void aRunOfOverAThousandLostLinesIsOneGapWithASampleOfItsSuspects(int lost) {
+  void aRunOfOverAThousandLostLinesIsOneGapWithAllItsSuspects(int lost) {
     String line =
         "{\"event\":\"%s\",\"source\":\"%1$s\",\"time\":%d,\"hold\":\"%s\",\"lost\":%b}\n";
     StringBuilder trace = new StringBuilder();
@@ -124,13 +124,10 @@ class TraceCheckTest {
         .filteredOn(verdict -> verdict.binding().isEmpty())
         .extracting(Verdict::lostEvents)
         .containsExactly(lost > 1_000 ? lost : 0L);
+    assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(lost);
     if (lost > 1_000) {
-      assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(verdicts.size() - 2);
-      assertThat(verdicts).hasSizeBetween(150, 350);
-    } else {
-      assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(lost);
+      assertThat(verdicts).hasSize(lost + 2);
     }
-    assertThat(check(SETTLED, trace.toString(), untilNs, 1, 1 << 30)).isEqualTo(verdicts);
   }
 
   @Test
