@@ -286,7 +286,7 @@ final class LaneState implements RecordSink {
 
   /** The time after which none of a source's events is late. */
   long floorNs(Source source) {
-    return frontier.ofAny(source.declarations.names);
+    return frontier.ofAny(source.awaitedTypes());
   }
 
   @Override
@@ -383,6 +383,8 @@ final class LaneState implements RecordSink {
       case Note.Obsolete _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
+      case Note.Paused paused -> source(paused.ref()).isPaused = paused.isPaused();
+      case Note.AwaitedOnAll all -> source(all.ref()).allTypes = all.types();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -488,7 +490,9 @@ final class LaneState implements RecordSink {
               s.silentNs,
               s.listing,
               s.bookmark,
-              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
+              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
+              s.isPaused,
+              s.allTypes));
     }
     return new LaneHead(
         HEAD_VERSION,
@@ -557,6 +561,8 @@ final class LaneState implements RecordSink {
       source.isBack = returned.contains(s.ref());
       source.listing = s.listing();
       source.bookmark = s.bookmark();
+      source.isPaused = s.paused();
+      source.allTypes = s.allTypes();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.taken = s.taken();

@@ -18,6 +18,8 @@ import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,7 @@ final class Primary implements ClientListener {
   private final SourceGaps gaps;
   private final Majority majority;
   private final Watch watch;
+  private final Bridges bridges;
   private final Registry registry;
   private final RuleFrontiers ruleFrontiers;
   private final Intake intake;
@@ -117,7 +120,8 @@ final class Primary implements ClientListener {
     }
     majority = new Majority(context, clock);
     watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
-    registry = new Registry(draft, watch, gaps);
+    bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
+    registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new Intake(draft, watch, gaps, ruleFrontiers);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
@@ -132,7 +136,7 @@ final class Primary implements ClientListener {
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
-    postedSources = new PostedSources(draft, watch, registry, gaps);
+    postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
     posts =
         new Posts(
             draft,
@@ -293,6 +297,16 @@ final class Primary implements ClientListener {
     return registry;
   }
 
+  /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
+  Reply.@Nullable Move redirect(Request.Hello hello) {
+    if (hello.kind() == SourceKind.PLAIN
+        || draft.state().find(hello.source(), hello.visit()) != null) {
+      return null;
+    }
+    int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();
+    return home == lane ? null : moveTo(home, hello.handle());
+  }
+
   long periodNs() {
     return watch.periodNs(map.sourceWaitNs());
   }
@@ -312,7 +326,11 @@ final class Primary implements ClientListener {
 
   /** A move to this very lane, which only brings the directory. */
   Reply.Move stay(int handle) {
-    return new Reply.Move(handle, lane, Directory.of(map, context.random(), ClockReading.NONE));
+    return moveTo(lane, handle);
+  }
+
+  private Reply.Move moveTo(int toLane, int handle) {
+    return new Reply.Move(handle, toLane, Directory.of(map, context.random(), ClockReading.NONE));
   }
 
   /**
@@ -403,6 +421,7 @@ final class Primary implements ClientListener {
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));
+        bridges.rulesChanged();
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatermark.hold(newcomers.hold(map, next)), clock.nowNs());
