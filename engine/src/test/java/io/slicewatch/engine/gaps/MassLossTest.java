@@ -78,12 +78,12 @@ class MassLossTest extends Scenarios {
   @Test
   void suspectsAreAllListedOnceTenMinutesHavePassed() {
     for (int i = 0; i < 100; i++) {
-      trace.close(0, "a" + i).hold(602, "a" + i, "sampled").hold(604, "a" + i, "listed");
+      trace.close(0, "a" + i).hold(599, "a" + i, "sampled").hold(604, "a" + i, "listed");
     }
     trace.notice(loss(GAP, 2, "reopen", 1_000_000));
 
     assertThat(verdicts(CLOSED))
-        .filteredOn(summary -> summary.contains(" 602 "))
+        .filteredOn(summary -> summary.contains(" 599 "))
         .hasSizeLessThan(3);
     assertThat(verdicts(CLOSED)).filteredOn(summary -> summary.contains(" 604 ")).hasSize(100);
   }
