@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Emitters with their own times, whose events' true order keeps the rule. */
 class BridgesTest {
@@ -81,6 +84,34 @@ class BridgesTest {
   @Test
   void aTagProvesNothingAboutASourceThatWasLiftedToTheSameTime() {
     assertThat(verdictsAfterLifts(0)).singleElement().matches(Verdict::suspect);
+  }
+
+  /** All three events have one millisecond. Only the tag tells which of two the open followed. */
+  @ParameterizedTest
+  @CsvSource({
+    "time, false",
+    "web's, false",
+    "named web, false",
+    "guard's, true",
+    "named guard, true"
+  })
+  void amongCoarseTimesOnlyATagOfTheLocksSourceProvesItsOrder(String form, boolean isProof) {
+    Emitter web = connect(PING, 50);
+    Emitter guard = connect(LOCK, 50);
+    Emitter visitor = connect(OPEN, 50);
+    long nowNs = world.trueTimeNs() / MS * MS;
+    guard.event(LOCK).at(nowNs).set("id", "k").emit();
+    web.event(PING).at(nowNs).set("id", "k").emit();
+    Map<String, Long> tags =
+        Map.of(
+            "time", nowNs,
+            "web's", web.tag(),
+            "guard's", guard.tag(),
+            "named web", CausalTag.parse(nowNs + "@ping"),
+            "named guard", CausalTag.parse(nowNs + "@lock"));
+    visitor.event(OPEN).at(nowNs).after(tags.getOrDefault(form, 0L)).set("id", "k").emit();
+
+    assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(isProof);
   }
 
   /** The open follows only the ping, and truly comes 100 ms before the lock. */

@@ -488,14 +488,14 @@ public final class PostDesk implements Actor {
         && taken != null
         && taken.repeated() > 0
         && post.forward.post().parts().getFirst().numbering() != Post.Numbering.NODE
-        && Math.min(taken.tagNs(), clock.nowNs()) - arrival.earliestNs() > STALL_NS;
+        && Math.min(taken.tag().timeNs(), clock.nowNs()) - arrival.earliestNs() > STALL_NS;
   }
 
   /** After a refusal, a repeat under the same incarnation could not be answered with certainty. */
   private void giveBack(Post post, Post.Taken taken) {
     Post.Loan loan = post.loan();
     if (loan != null && taken.refused().isEmpty() && !taken.repeatsMayBeRefused()) {
-      long afterNs = Math.max(loan.afterNs(), taken.tagNs());
+      long afterNs = Math.max(loan.afterNs(), taken.tag().timeNs());
       spareLoans.addFirst(
           new Post.Loan(loan.incarnation(), loan.firstSequence() + post.size(), afterNs));
       if (spareLoans.size() > MAX_SPARE_LOANS) {

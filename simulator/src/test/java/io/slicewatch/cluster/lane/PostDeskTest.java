@@ -12,6 +12,7 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,7 +66,7 @@ class PostDeskTest {
 
   @Test
   void backpressureOnOneCopyIsNotPassedOnWhileAnotherMayBeTaken() {
-    Post.Taken taken = new Post.Taken(0, false, Map.of(), 1, 0);
+    Post.Taken taken = new Post.Taken(0, false, Map.of(), Tag.bare(1), 0);
 
     answer(BUSY);
     answer(taken);

@@ -1,0 +1,198 @@
+package io.slicewatch.server.delivery;
+
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.server.api.VerdictLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The alerts of violations that may be firing in an Alertmanager, and when they must end.
+ *
+ * <p>A group that this courier fired ends when a {@link WithdrawalSearch} finds all its violations
+ * withdrawn. That runs beside the courier, so that reading a storm again holds up no alert.
+ *
+ * <p>A new courier fires the same violations again, in other groups. So a group that it has
+ * inherited is not needed once those have fired, and ends at any withdrawal of its rule.
+ *
+ * <p>A withdrawal has all the labels of its violation's single alert, so a new courier can end that
+ * without knowing of it. That would flood Alertmanager after a storm. So while there are groups, it
+ * is also stored which violations have single alerts.
+ */
+final class FiredViolations {
+  private static final Logger LOG = LoggerFactory.getLogger(FiredViolations.class);
+
+  /** For as long as an alert is sent, and then for Alertmanager's default resolve_timeout. */
+  private static final int REMINDERS_KEPT = Alertmanager.REMINDERS + 30;
+
+  /** Enough to search a small group, which then need not wait for the next reminder. */
+  private static final long SEARCH_WAIT_MS = 100;
+
+  private static final class Entry {
+    final WithdrawalSearch.Findings findings;
+    final boolean isInherited;
+    int remindersLeft = REMINDERS_KEPT;
+
+    /** Withdrawals in the pages up to this cursor have been searched, or are older than it. */
+    long searchedFor;
+
+    /** It stays stored all the same, since its end may not have reached Alertmanager. */
+    boolean hasEnded;
+
+    Entry(GroupedAlert group, boolean isInherited) {
+      this.findings = new WithdrawalSearch.Findings(group);
+      this.isInherited = isInherited;
+      // An earlier courier's pages were cut elsewhere, so its cursors cannot be compared.
+      this.searchedFor = isInherited ? -1 : group.from() - 1;
+    }
+
+    GroupedAlert group() {
+      return findings.group;
+    }
+  }
+
+  private final VerdictLog log;
+  private final Destination destination;
+  private final StoredAlerts stored;
+
+  /** By their keys, oldest first. */
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  private final Map<Integer, Integer> remindersLeftBySingle = new LinkedHashMap<>();
+  private final Map<String, Long> lastWithdrawalByRule = new HashMap<>();
+  private @Nullable CompletableFuture<List<GroupedAlert>> search;
+  private boolean isStored = true;
+
+  FiredViolations(VerdictLog log, Destination destination) {
+    this.log = log;
+    this.destination = destination;
+    this.stored = new StoredAlerts(log, destination.name());
+    if (destination.topic() == Destination.Topic.VIOLATIONS) {
+      StoredAlerts.Contents earlier = stored.read();
+      earlier.groups().forEach(group -> entries.put(group.key(), new Entry(group, true)));
+      earlier.singles().forEach(suffix -> remindersLeftBySingle.put(suffix, REMINDERS_KEPT));
+    }
+  }
+
+  /** Stores alerts before they fire, so that no failover can leave one that nobody knows of. */
+  void willFire(List<GroupedAlert> groups, Set<VerdictId> singles) {
+    for (GroupedAlert group : groups) {
+      isStored &= entries.put(group.key(), new Entry(group, false)) != null;
+    }
+    for (VerdictId single : singles) {
+      boolean wasKnown = remindersLeftBySingle.put(suffixOf(single), REMINDERS_KEPT) != null;
+      isStored &= wasKnown || entries.isEmpty();
+    }
+    if (!groups.isEmpty() || !singles.isEmpty()) {
+      store();
+    }
+  }
+
+  /** Whether this courier or an earlier one is known to have fired a violation by itself. */
+  boolean mayHaveOwnAlert(VerdictId violation) {
+    return remindersLeftBySingle.containsKey(suffixOf(violation));
+  }
+
+  private static int suffixOf(VerdictId id) {
+    return (int) id.low() & 0xFF_FFFF;
+  }
+
+  /** Notes a withdrawal in the page at a cursor. */
+  void withdrawn(String rule, long cursor) {
+    lastWithdrawalByRule.put(rule, cursor);
+  }
+
+  /** Forgets the alerts that Alertmanager has ended by itself. */
+  void reminded() {
+    remindersLeftBySingle.replaceAll((_, left) -> left - 1);
+    remindersLeftBySingle.values().removeIf(left -> left == 0);
+    boolean hasForgotten = entries.values().removeIf(entry -> --entry.remindersLeft == 0);
+    isStored &= !(hasForgotten && entries.isEmpty());
+    store();
+  }
+
+  private void store() {
+    if (!isStored) {
+      List<GroupedAlert> groups = entries.values().stream().map(Entry::group).toList();
+      List<Integer> singles = List.copyOf(remindersLeftBySingle.keySet());
+      isStored = stored.write(new StoredAlerts.Contents(groups, singles));
+    }
+  }
+
+  /**
+   * The groups that must end, each once.
+   *
+   * @param singles gives the violations that have alerts of their own
+   * @param toldUpTo the cursor before which this courier has fired every violation
+   */
+  List<GroupedAlert> takeEnded(Supplier<Set<VerdictId>> singles, long toldUpTo)
+      throws InterruptedException {
+    List<GroupedAlert> ended = new ArrayList<>(found(0));
+    if (search == null) {
+      startSearch(singles);
+      ended.addAll(found(SEARCH_WAIT_MS));
+    }
+    for (Entry entry : entries.values()) {
+      if (entry.isInherited && entry.group().until() <= toldUpTo && hasNews(entry)) {
+        entry.hasEnded = true;
+        ended.add(entry.group());
+      }
+    }
+    return ended;
+  }
+
+  private boolean hasNews(Entry entry) {
+    return !entry.hasEnded && lastWithdrawal(entry) > entry.searchedFor;
+  }
+
+  private long lastWithdrawal(Entry entry) {
+    return lastWithdrawalByRule.getOrDefault(entry.group().rule(), -1L);
+  }
+
+  private void startSearch(Supplier<Set<VerdictId>> singles) {
+    List<Entry> due =
+        entries.values().stream().filter(entry -> !entry.isInherited && hasNews(entry)).toList();
+    if (!due.isEmpty()) {
+      due.forEach(entry -> entry.searchedFor = lastWithdrawal(entry));
+      WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get());
+      List<WithdrawalSearch.Findings> groups = due.stream().map(entry -> entry.findings).toList();
+      search =
+          CompletableFuture.supplyAsync(
+              () -> next.whollyWithdrawn(groups), Thread::startVirtualThread);
+    }
+  }
+
+  /** What the running search has found, if it ends in time. */
+  private List<GroupedAlert> found(long waitMs) throws InterruptedException {
+    try {
+      List<GroupedAlert> found =
+          search == null ? List.of() : search.get(waitMs, TimeUnit.MILLISECONDS);
+      search = null;
+      for (GroupedAlert group : found) {
+        Entry entry = entries.get(group.key());
+        if (entry != null) {
+          entry.hasEnded = true;
+        }
+      }
+      return found;
+    } catch (TimeoutException stillRunning) {
+      return List.of();
+    } catch (ExecutionException failure) {
+      LOG.debug("The search for withdrawals for {} will be tried again", destination, failure);
+      search = null;
+      entries.values().forEach(entry -> entry.searchedFor = -1);
+      return List.of();
+    }
+  }
+}
