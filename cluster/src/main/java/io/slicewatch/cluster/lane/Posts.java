@@ -194,7 +194,9 @@ final class Posts {
     }
     Set<String> types = newTypes(post);
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
-    Stamps stamps = stamp(post, types, refusedFromNs, mayBeLate, nowNs);
+    // Times of its own already say when a mended post's events happened.
+    long firstTryNs = post.hasBatchedTimes() ? Long.MAX_VALUE : refusedFromNs;
+    Stamps stamps = stamp(post, types, firstTryNs, mayBeLate, nowNs);
     Post.Loan loan = loanOf(post, refusedFromNs);
     Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
@@ -255,15 +257,33 @@ final class Posts {
     if (first.numbering() == Post.Numbering.CLIENT) {
       sources.gather(source, post);
     }
-    PostWriter writer = new PostWriter(draft, intake, post, stamps, 0, nowNs);
-    long lastNs = stamps.firstNs();
+    long heldSinceNs = stamps.firstNs() - stamps.earlyNs() - post.reachNs();
+    PostWriter writer = new PostWriter(draft, intake, post, stamps, heldSinceNs - 1, nowNs);
+    boolean hasTimes = post.hasBatchedTimes();
+    long afterLastNs = first.numbering() == Post.Numbering.CLIENT ? source.lastNs + 1 : 0;
+    long fromNs = hasTimes ? afterLastNs : stamps.firstNs();
+    long lastNs = fromNs;
     for (Post.Part part : post.parts()) {
       Post.Part numbered = part.numbered(loan.incarnation(), loan.firstSequence());
-      lastNs = Math.max(lastNs, writer.write(numbered, repeats, stamps.firstNs(), source));
+      numbered = hasTimes ? onItsOwnClock(numbered, first, stamps) : numbered;
+      lastNs = Math.max(lastNs, writer.write(numbered, repeats, fromNs, source));
     }
     long next = first.firstSequence() + first.lines().size();
     sources.wrote(source, writer, next, lastNs, lastNs);
     return writer.refused();
+  }
+
+  /**
+   * Events of one incarnation never race. That suits those which one node has stamped, but sources
+   * that give times have a clock each, and so may all the lines that name no source.
+   */
+  private static Post.Part onItsOwnClock(Post.Part part, Post.Part first, Stamps stamps) {
+    if (part.source().isEmpty() && part.numbering() != Post.Numbering.CLIENT) {
+      return part.unordered(stamps::timeNs);
+    }
+    long own =
+        Hashing.komihash5_0().hashLongLongToLong(part.incarnation(), Post.hash(part.source()));
+    return part.source().equals(first.source()) ? part : part.numbered(own, part.firstSequence());
   }
 
   /**

@@ -3,11 +3,9 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -139,7 +137,8 @@ final class Relays {
     if (relay.isOneSource()) {
       writeInOrder(log, owner.info.incarnation(), writer, owner);
     } else {
-      writer.write(unordered(log), 0, 0, owner);
+      Post.Part unnamed = log.numbered(incarnationOf(log, log, UNNAMED), log.firstSequence());
+      writer.write(unnamed.unordered(Post.Line::timeNs), 0, 0, owner);
     }
     for (Post.Part named : post.parts().subList(1, post.parts().size())) {
       long incarnation = incarnationOf(log, named, NAMED);
@@ -161,20 +160,6 @@ final class Relays {
     if (lastNs > beforeNs) {
       draft.note(new Note.Reached(key, lastNs));
     }
-  }
-
-  /**
-   * Events without a source may come from many producers, and the log's order says nothing of
-   * theirs. So each is placed by its own time, and races with those that it is close to.
-   */
-  private static Post.Part unordered(Post.Part log) {
-    List<Post.Line> byTime =
-        log.lines().stream()
-            .sorted(Comparator.comparingLong(line -> Math.max(line.timeNs(), line.tagNs() + 1)))
-            .toList();
-    long incarnation = Sources.unordered(incarnationOf(log, log, UNNAMED));
-    return new Post.Part(
-        log.source(), log.numbering(), incarnation, log.firstSequence(), log.ownTimes(), byTime);
   }
 
   private static long incarnationOf(Post.Part log, Post.Part part, int role) {
