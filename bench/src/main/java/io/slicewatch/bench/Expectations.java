@@ -170,7 +170,9 @@ final class Expectations {
   private boolean mustCome(Identity identity, Expected expected) {
     return !expected.excused
         && !doubted.contains(identity.rule() + " " + identity.binding())
-        && (mostLost.getOrDefault(identity.rule(), 0L) < LEAST_SAMPLED_LOSS || expected.time.latestNs() < massLossFromNs.getOrDefault(identity.rule(), Long.MAX_VALUE));
+        && (mostLost.getOrDefault(identity.rule(), 0L) < LEAST_SAMPLED_LOSS
+            || expected.time.latestNs()
+                < massLossFromNs.getOrDefault(identity.rule(), Long.MAX_VALUE));
   }
 
   private Stream<Identity> lost(long judgedNs) {

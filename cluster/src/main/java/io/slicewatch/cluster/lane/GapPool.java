@@ -86,7 +86,8 @@ final class GapPool {
       long placeNs = Math.max(joined.fromNs, kind.frontierNs + 1);
       draft.gap(
           new GapNotice.Stretch(placeNs, gap, joined.untilNs, joined.lostEvents)
-              .during(kind.openGapId).adding(joined.addedEvents));
+              .during(kind.openGapId)
+              .adding(joined.addedEvents));
     });
     pending.clear();
   }

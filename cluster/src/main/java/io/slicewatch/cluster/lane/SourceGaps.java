@@ -183,7 +183,8 @@ final class SourceGaps {
       pool.add(
           new Gap(source.gapId, source.info.name(), types, fromNs, reason),
           untilNs,
-          massLoss.lostEvents(), count);
+          massLoss.lostEvents(),
+          count);
     }
     return isMassLoss;
   }
@@ -270,7 +271,8 @@ final class SourceGaps {
       pool.add(
           new Gap(source.gapId, source.info.name(), types, source.sinceNs, Gap.Reason.SILENT),
           untilNs,
-          0, 0);
+          0,
+          0);
     }
     end(source, phase);
   }

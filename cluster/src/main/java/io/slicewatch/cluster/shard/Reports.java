@@ -2,8 +2,8 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
-import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.Retention;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.order.Inbox;
@@ -86,7 +86,8 @@ final class Reports {
         .filter(rule -> rule.drainFromNs() != Long.MAX_VALUE)
         .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
         .map(RuleVersion::index)
-        .filter(rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule, expiredNs))
+        .filter(
+            rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule, expiredNs))
         .toList();
   }
 

@@ -69,8 +69,7 @@ final class Archive {
   private int unfrozenHashes;
 
   /** Makes an archive in which an entry is found by each of its binding's hashes. */
-  Archive(
-      Room room, Program program, SpillSpace space, Function<Binding, IntStream> hashesOf) {
+  Archive(Room room, Program program, SpillSpace space, Function<Binding, IntStream> hashesOf) {
     this.space = space;
     this.pages = space.pages;
     this.hashesOf = hashesOf;

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BindingMap {
   static final long UNCHOSEN = Long.MAX_VALUE;
-  static final Fingerprint WHOLE_VALUE = (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value);
+  static final Fingerprint WHOLE_VALUE =
+      (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value);
 
   private static final int LEAST_CAPACITY = 16;
   private static final int LEAST_SPARE_BYTES = 4096;

@@ -480,12 +480,14 @@ final class Cases {
 
   /** Brings every stored case to just before an event at this time, and changes it. */
   void sweep(long timeNs, Judge judge, Consumer<Case> change) {
-    table.forEachChosen((_, _) -> true, binding -> {
-      Case doubt = get(binding);
-      doubt.reach(timeline, timeNs, judge);
-      judge.drifted(doubt, timeNs);
-      change.accept(doubt);
-      put(doubt, timeNs);
-    });
+    table.forEachChosen(
+        (_, _) -> true,
+        binding -> {
+          Case doubt = get(binding);
+          doubt.reach(timeline, timeNs, judge);
+          judge.drifted(doubt, timeNs);
+          change.accept(doubt);
+          put(doubt, timeNs);
+        });
   }
 }

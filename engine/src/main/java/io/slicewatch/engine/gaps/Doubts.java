@@ -222,7 +222,8 @@ public final class Doubts implements GapHooks {
 
   private void open(RuleVersion rule, Stretch news) {
     Gap gap = news.gap().seenBy(rule, news.atNs());
-    Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()).adding(news.addedEvents());
+    Stretch stretch =
+        new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()).adding(news.addedEvents());
     if (Collections.disjoint(stretch.gap().types(), rule.eventNames())) {
       return;
     }

@@ -126,7 +126,9 @@ final class GapCodec {
         case STRETCH_DURING, STRETCH_ADDING -> {
           long openGapId = in.getLong();
           long addedEvents = kind == STRETCH_ADDING ? in.getLong() : 0;
-          yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong()).during(openGapId).adding(addedEvents);
+          yield new Stretch(atNs, readGap(in), in.getLong(), in.getLong())
+              .during(openGapId)
+              .adding(addedEvents);
         }
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
         case NARROWED -> new Ended(atNs, Gap.ALL, atNs, false);

@@ -62,7 +62,13 @@ public sealed interface GapNotice {
    * @param addedEvents how many of the lost events are in this piece, or 0 if that is not known
    */
   record Stretch(
-      long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts, long openGapId, long addedEvents)
+      long atNs,
+      Gap gap,
+      long untilNs,
+      long lostEvents,
+      List<Long> parts,
+      long openGapId,
+      long addedEvents)
       implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;

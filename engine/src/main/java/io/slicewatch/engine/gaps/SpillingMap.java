@@ -3,17 +3,17 @@ package io.slicewatch.engine.gaps;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Archive.Entry;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.SpillSpace;
-import io.slicewatch.engine.Instances;
-import java.util.BitSet;
-import java.util.function.BiPredicate;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -194,7 +194,8 @@ public final class SpillingMap {
    */
   public void relieve(boolean isShort) {
     int minBatch = space.budget().minFrozenBatch();
-    if (isShort && near.size() - (keepsPartsNear ? near.partCount() : 0) >= NEAR_BATCHES * minBatch) {
+    if (isShort
+        && near.size() - (keepsPartsNear ? near.partCount() : 0) >= NEAR_BATCHES * minBatch) {
       for (int left = Math.min(near.size(), MOST_BATCHES * minBatch); left > 0; ) {
         left -= archiveSome(left);
       }

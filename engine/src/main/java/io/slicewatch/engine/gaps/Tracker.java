@@ -14,10 +14,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +62,8 @@ final class Tracker {
     this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
-    BindingMap dropKeys = new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
+    BindingMap dropKeys =
+        new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
     sidetracks.keepKeysIn(dropKeys);
     this.stores = new Stores(cases, judge.heldBack, dropKeys);
     this.timeline = cases.timeline;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.SpillSpace;
-import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.wire.Keys;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,7 +71,8 @@ final class SpillingMapTest {
     public static void main(String[] args) {
       Slabs slabs = new Slabs();
       SpillingMap map =
-          new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], new SpillSpace(slabs, new Pages(slabs)));
+          new SpillingMap(
+              new Room(), Tallyfin.PROGRAM, new int[0], new SpillSpace(slabs, new Pages(slabs)));
       for (int i = 0; i < 32_000; i++) {
         map.put(key(i), new byte[2000], i);
       }

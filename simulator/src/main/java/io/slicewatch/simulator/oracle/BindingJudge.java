@@ -32,8 +32,7 @@ final class BindingJudge {
    * @param toldLateFromNs the first that the cluster may hear of after it has judged that time
    */
   record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs) {
-    static final Gaps NONE =
-        new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private final Map<String, String> binding;

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Judges what one rule said of its gaps, and has each of its bindings judged. */
@@ -173,7 +172,10 @@ final class RuleJudge {
 
   private long massLossNs() {
     LongSummaryStatistics lost =
-        trace.events().stream().filter(e -> !e.isAccepted()).mapToLong(TrueEvent::earliestNs).summaryStatistics();
+        trace.events().stream()
+            .filter(e -> !e.isAccepted())
+            .mapToLong(TrueEvent::earliestNs)
+            .summaryStatistics();
     return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
   }
 
