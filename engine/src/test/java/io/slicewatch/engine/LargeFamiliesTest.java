@@ -44,7 +44,7 @@ final class LargeFamiliesTest {
     ONE_LARGE_POST("", "-> closing", "48h since open", 0, 0),
     A_BACKLOG("", "-> closing", "10s", PAIRS, 0),
     A_DROP("", "-> closing", "1h", 0, 0),
-    LATENESS("", "-> closing", "1h", 0, CHILDREN),
+    LATENESS("", "-> closing", "1h", 0, HOLDS),
     A_GAP(PARENT, "fail \"open\" -> done", "1h", 0, HOLDS);
 
     private final String rules;
