@@ -43,7 +43,8 @@ the hold would be lost. So it starts from the least promise of its name.
 
 **The gap.** Ending the old gap once the successor has caught up looks simpler. But a mass loss of late events names its own source's open gap, so that this is not found
 empty. The successor's would name none, and the violations that the old gap held back would be reported. So the gap changes hands, and shards see one source that returned.
-If the successor has sent records before it learns of such a gap, that ends with its contents unknown.
+If the successor has sent records before it learns of such a gap, that ends with its contents unknown. A successor whose first post is refused has no source yet. The first form then
+started that post's gap at the frontier, and found the pause empty. The paused source now stands in for it.
 
 ## Types that a bridge did not declare
 

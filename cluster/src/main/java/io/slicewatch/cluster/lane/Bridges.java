@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,12 @@ final class Bridges {
 
   private void remember(Source paused) {
     pausedByName.computeIfAbsent(paused.info.name(), _ -> new ArrayList<>()).add(paused);
+  }
+
+  /** The first bridge of this name that waits for a successor, if any does. */
+  @Nullable Source paused(String name) {
+    List<Source> paused = pausedByName.get(name);
+    return paused == null ? null : paused.getFirst();
   }
 
   /** Ends the paused bridges of this one's name. Call it before taking what this one has sent. */

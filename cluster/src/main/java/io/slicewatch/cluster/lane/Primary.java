@@ -136,7 +136,7 @@ final class Primary implements ClientListener {
     if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
       postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
     }
-    refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
+    refusedPosts = new RefusedPosts(draft, gaps, intake, bridges, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
     posts =

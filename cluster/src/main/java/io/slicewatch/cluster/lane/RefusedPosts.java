@@ -42,13 +42,15 @@ final class RefusedPosts {
   private final Draft draft;
   private final SourceGaps gaps;
   private final Intake intake;
+  private final Bridges bridges;
   private final RandomGenerator random;
   private final List<RefusedPost> waiting = new ArrayList<>();
 
-  RefusedPosts(Draft draft, SourceGaps gaps, Intake intake, RandomGenerator random, long nowNs) {
+  RefusedPosts(Draft draft, SourceGaps gaps, Intake intake, Bridges bridges, RandomGenerator random, long nowNs) {
     this.draft = draft;
     this.gaps = gaps;
     this.intake = intake;
+    this.bridges = bridges;
     this.random = random;
     draft
         .state()
@@ -104,8 +106,11 @@ final class RefusedPosts {
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
 
+  /** Until a bridge has had a post accepted, the paused one that it succeeds stands for it. */
   private @Nullable Source sourceOf(Post post) {
-    return draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+    Post.Part first = post.parts().getFirst();
+    Source known = draft.state().find(PostedSources.info(first), 0);
+    return known != null || first.ownTimes() == null ? known : bridges.paused(first.source());
   }
 
   /**

@@ -61,6 +61,21 @@ class PostedBridgesTest {
   }
 
   @Test
+  void aSuccessorsUnreadableFirstPostMayHoldAnythingSinceThePause() {
+    long pausedNs = rig.nowNs();
+    first.promise(pausedNs);
+    first.pause();
+    rig.run(40_000);
+    Posted unreadable = new Posted(RULES).keyless("bridge", "ship");
+    Post post = unreadable.as(Post.Numbering.CLIENT, 2, 0, Bridge.times(rig.nowNs(), false));
+    rig.tell(new PostDesk.Forward(0, post, true, Integer.MAX_VALUE));
+    second.keepUp(3000, 0);
+
+    assertThat(rig.transcript).containsExactly("Opened", "Stretch", "Ended");
+    assertThat(((GapNotice.Stretch) rig.notices.get(1)).gap().fromNs()).isLessThan(pausedNs);
+  }
+
+  @Test
   void aPausedBridgeCanBeRetired() {
     first.promise(rig.nowNs());
     first.pause();
@@ -107,6 +122,18 @@ class PostedBridgesTest {
   @Test
   void aSourceThatCatchesUpWithinTheWaitIsNeverSilent() {
     first.keepUp(70_000, 25_000 * MS);
+
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
+  void aSourceThatHasNoTypesYetIsNotBehind() {
+    for (int ms = 0; ms < 40_000; ms += 200) {
+      var times = new Post.OwnTimes(0, rig.nowNs() - 2000 * MS, false, null);
+      var part = new Post.Part("bridge", Post.Numbering.CLIENT, 1, 0, times, List.of());
+      rig.post(new Post(List.of(), List.of(part), new byte[0], null));
+      rig.run(200);
+    }
 
     assertThat(rig.notices).isEmpty();
   }
