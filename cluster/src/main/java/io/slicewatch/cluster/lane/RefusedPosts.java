@@ -47,7 +47,13 @@ final class RefusedPosts {
   private final RandomGenerator random;
   private final List<RefusedPost> waiting = new ArrayList<>();
 
-  RefusedPosts(Draft draft, SourceGaps gaps, Intake intake, Bridges bridges, RandomGenerator random, long nowNs) {
+  RefusedPosts(
+      Draft draft,
+      SourceGaps gaps,
+      Intake intake,
+      Bridges bridges,
+      RandomGenerator random,
+      long nowNs) {
     this.draft = draft;
     this.gaps = gaps;
     this.intake = intake;

@@ -134,7 +134,10 @@ final class Watch {
    * back after a real silence, or is near enough to catch up within the wait.
    */
   private void reached(Source source, long timeNs) {
-    boolean mayBeBehind = source.info.ownTimes() && timeNs < state.frontier().commonNs() && !source.awaitedTypes().isEmpty();
+    boolean mayBeBehind =
+        source.info.ownTimes()
+            && timeNs < state.frontier().commonNs()
+            && !source.awaitedTypes().isEmpty();
     long behindNs = mayBeBehind ? state.floorNs(source) - source.usualLagNs - timeNs : 0;
     boolean wasQuiet = listenedNs - source.activeAtNs > lastSourceWaitNs;
     source.activeAtNs = listenedNs;
