@@ -20,7 +20,7 @@ State: fixed
 | One spliced line for all the periods in which it applies | It would renumber lines that stored state was made with |
 | Forgetting stopped versions | A replay needs them until every checkpoint is past them, and a withdrawal for as long as their violations are stored. Their indexes are in every snapshot |
 
-**Test.** `EditsAndMemoryTest` edits ten rules 34 times on a simulated cluster. It counts the programs that survive a collection, whatever holds them, and measures the heap. With only the second fix it found ten programs where two are allowed.
+**Test.** `EditsAndMemoryTest` edits ten rules 34 times on a simulated cluster. It counts the programs that survive a collection, whatever holds them, and measures the heap. Before the first fix it found ten programs where two are allowed.
 
 **Cost.** A shard compiles a version's lines on its own thread, at its first event after a change. Not timed.
 
