@@ -83,7 +83,7 @@ final class AlertsCommand implements Callable<Integer> {
           "slicewatch: some verdicts left the log before they could be read; see 'slicewatch retention'");
     }
     completeFrom = page.completeFrom();
- page.verdicts()
+    page.verdicts()
         .linesByBatch()
         .map(lines -> json ? lines : toText(lines))
         .forEachOrdered(this::write);

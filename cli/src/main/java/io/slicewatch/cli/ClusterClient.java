@@ -72,7 +72,13 @@ final class ClusterClient {
    * @param completeFrom the cursor from which none has
    */
   record VerdictPage(
-      CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped, long completeFrom) {
+      CompactPage verdicts,
+      long next,
+      long ahead,
+      long end,
+      String cluster,
+      boolean hasSkipped,
+      long completeFrom) {
     /** The verdicts in JSON, one a line. */
     byte[] lines() {
       return verdicts.toLines();
@@ -208,7 +214,7 @@ final class ClusterClient {
         answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
         cluster,
         Boolean.parseBoolean(answer.headers().getHeaderField("Slicewatch-Skipped")),
- answer.headers().getHeaderFieldLong("Slicewatch-Complete", 0));
+        answer.headers().getHeaderFieldLong("Slicewatch-Complete", 0));
   }
 
   /** Posts an operator's request, and prints the cluster's word on it. */

@@ -1,11 +1,11 @@
 package io.slicewatch.engine;
 
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
-import io.slicewatch.wire.Protocol;
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Reports the gap of a rule that was {@linkplain RuleVersion#verdictsUntilNs stopped before its
@@ -47,13 +47,16 @@ public final class EarlyStops implements VerdictSink {
   /** Call this as a rule's cut moves on to a time. Every engine gives the gap the same ID. */
   public void beforeAdvance(RuleVersion rule, long timeNs) {
     long removedNs = rule.verdictsUntilNs();
-    if (rule.untilNs() == removedNs || timeNs < removedNs || engine.cutNs(rule.index()) >= removedNs) {
+    if (rule.untilNs() == removedNs
+        || timeNs < removedNs
+        || engine.cutNs(rule.index()) >= removedNs) {
       return;
     }
     long fromNs = gapFromNs(rule);
     VerdictId id = Verdicts.id(Binding.EMPTY, rule, fromNs, removedNs);
     Verdict.Gap gap =
-        new Verdict.Gap(Gap.formatId(id.low() | 1), Gap.SEVERAL_SOURCES, fromNs, removedNs - 1, "abandoned");
+        new Verdict.Gap(
+            Gap.formatId(id.low() | 1), Gap.SEVERAL_SOURCES, fromNs, removedNs - 1, "abandoned");
     sink.accept(
         new Verdict(
             id,

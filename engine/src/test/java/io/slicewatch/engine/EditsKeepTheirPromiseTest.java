@@ -1,12 +1,12 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.rules.LostKeys;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
@@ -217,7 +217,14 @@ class EditsKeepTheirPromiseTest {
     String story = "%s%nat %d becomes%n%s".formatted(given.text, editNs, edit);
     List<Failure> ofBoth = failuresOfBoth(given, edited.rules().getFirst(), editNs);
     return Optional.of(
-        new Edit(story, LostKeys.arePossible(old, edited.rules().getFirst(), edited), editNs, verdicts, ofOld, ofNew, ofBoth));
+        new Edit(
+            story,
+            LostKeys.arePossible(old, edited.rules().getFirst(), edited),
+            editNs,
+            verdicts,
+            ofOld,
+            ofNew,
+            ofBoth));
   }
 
   private static void check(Edit edit) {

@@ -82,9 +82,9 @@ public final class Handover {
         if (keepsCopy(line) && line.triggers().stream().map(old::mask).anyMatch(deeper::contains)) {
           childStates.or(reachable(old, line.target() == Transition.STAY ? state : line.target()));
         }
-}
-}
- return childStates;
+      }
+    }
+    return childStates;
   }
 
   /**

@@ -48,8 +48,7 @@ final class Lockstep {
     this.old = old;
     this.next = next;
     Set<String> keys = outermostKeys(old);
-    if (!keys.equals(outermostKeys(next))
-        || areTooLarge(old, next)) {
+    if (!keys.equals(outermostKeys(next)) || areTooLarge(old, next)) {
       return;
     }
     Set<Trigger> triggers = new LinkedHashSet<>(old.triggers());

@@ -1,14 +1,13 @@
 package io.slicewatch.rules;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.Set;
-import java.util.List;
-import java.util.BitSet;
-import io.slicewatch.rules.ast.Trigger;
-import io.slicewatch.rules.ast.Transition;
-import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Finds the edits after which a key with a live instance could break both texts and get no verdict,
@@ -52,7 +51,9 @@ public final class LostKeys {
   private void addParentState(int state) {
     parentStates.set(state);
     for (Transition line : old.states().get(state).transitions()) {
-      if (line.target() >= 0 && !parentStates.get(line.target()) && old.canTake(outermost(), line)) {
+      if (line.target() >= 0
+          && !parentStates.get(line.target())
+          && old.canTake(outermost(), line)) {
         addParentState(line.target());
       }
     }
@@ -79,12 +80,15 @@ public final class LostKeys {
                 line.triggers().isEmpty()
                     ? !lockstep.endsAlike(state, line, null)
                     : line.triggers().stream()
-                        .anyMatch(each -> isOfParent(each) && !lockstep.endsAlike(state, line, each)));
+                        .anyMatch(
+                            each -> isOfParent(each) && !lockstep.endsAlike(state, line, each)));
   }
 
   private boolean losesChild(int state) {
     return endings(state).stream()
-        .anyMatch(line -> line.triggers().isEmpty() || !line.triggers().stream().allMatch(this::endsEveryNewChild));
+        .anyMatch(line ->
+            line.triggers().isEmpty()
+                || !line.triggers().stream().allMatch(this::endsEveryNewChild));
   }
 
   private boolean endsEveryNewChild(Trigger trigger) {
@@ -123,7 +127,8 @@ public final class LostKeys {
     EventDeclaration event = declared.declarations().get(trigger.event());
     return event != null
         && old.parameters(old.fullMask() & ~outermost()).stream()
-            .mapToInt(name -> event.schema().indexOf(trigger.fieldByParameter().getOrDefault(name, name)))
+            .mapToInt(
+                name -> event.schema().indexOf(trigger.fieldByParameter().getOrDefault(name, name)))
             .anyMatch(field -> field >= 0 && event.isNewKey(field));
   }
 }

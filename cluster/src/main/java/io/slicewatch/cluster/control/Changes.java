@@ -72,15 +72,18 @@ final class Changes {
       Map<String, String> files,
       @Nullable RuleEdit edit,
       Set<Integer> retired,
- Map<Integer, Long> earlyStopsNs,
- boolean fresh) {
+      Map<Integer, Long> earlyStopsNs,
+      boolean fresh) {
     Change last = map.inForce();
     Change next =
         new Change(
             last.number() + 1,
             files,
             edit,
-            retired, earlyStopsNs, fresh, Change.UNDECIDED,
+            retired,
+            earlyStopsNs,
+            fresh,
+            Change.UNDECIDED,
             Set.of(),
             false,
             true);

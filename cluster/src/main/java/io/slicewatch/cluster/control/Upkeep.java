@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.Map;
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.Heirs;
 import io.slicewatch.cluster.control.balance.LoadHistory;
@@ -15,6 +14,7 @@ import io.slicewatch.cluster.map.Seat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +177,7 @@ final class Upkeep {
   /** A replaced rule version makes no instances, so once no shard has any, it never will again. */
   private ClusterMap retireRules(ClusterMap map) {
     Set<Integer> drained = history.drainedEverywhere(map);
-    
+
     if (drained.isEmpty() || Changes.isPending(map)) {
       return map;
     }

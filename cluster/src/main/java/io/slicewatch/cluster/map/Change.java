@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.map;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,17 @@ public record Change(
       long effectiveNs,
       Set<String> typesBefore,
       boolean inForce) {
-    this(number, ruleFiles, null, Set.of(), Map.of(), fresh, effectiveNs, typesBefore, inForce, true);
+    this(
+        number,
+        ruleFiles,
+        null,
+        Set.of(),
+        Map.of(),
+        fresh,
+        effectiveNs,
+        typesBefore,
+        inForce,
+        true);
   }
 
   /** The size of some rule files. */
@@ -60,15 +70,34 @@ public record Change(
 
   public Change withFiles(Map<String, String> files) {
     return new Change(
-        number, files, edit, retired, earlyStopsNs, fresh, effectiveNs, typesBefore, inForce, adjusts);
+        number,
+        files,
+        edit,
+        retired,
+        earlyStopsNs,
+        fresh,
+        effectiveNs,
+        typesBefore,
+        inForce,
+        adjusts);
   }
 
   public Change decidedAt(long timeNs) {
     return new Change(
-        number, ruleFiles, edit, retired, earlyStopsNs, fresh, timeNs, typesBefore, inForce, adjusts);
+        number,
+        ruleFiles,
+        edit,
+        retired,
+        earlyStopsNs,
+        fresh,
+        timeNs,
+        typesBefore,
+        inForce,
+        adjusts);
   }
 
   public Change putInForce(Set<String> types) {
-    return new Change(number, ruleFiles, edit, retired, earlyStopsNs, fresh, effectiveNs, types, true, adjusts);
+    return new Change(
+        number, ruleFiles, edit, retired, earlyStopsNs, fresh, effectiveNs, types, true, adjusts);
   }
 }

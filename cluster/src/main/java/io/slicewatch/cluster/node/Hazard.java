@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.node;
 
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.LostKeys;
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /**
  * A reason to refuse a change of rules for as long as some rules have live instances.

@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.node;
 
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
-import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.cluster.runtime.Context;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Asks the shards whether some rules have live instances. An event that has just been accepted may
@@ -41,7 +41,11 @@ final class InstanceCheck {
 
   /** Calls {@code done} once, after which it must be given no more answers. */
   InstanceCheck(
-      Context context, ClusterClock clock, ClusterMap map, Set<String> rules, Consumer<Finding> done) {
+      Context context,
+      ClusterClock clock,
+      ClusterMap map,
+      Set<String> rules,
+      Consumer<Finding> done) {
     this.context = context;
     this.map = map;
     this.rules = rules;

@@ -1,8 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
@@ -16,6 +13,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
@@ -24,11 +22,13 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +38,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
  * other change of rules has come in between, and otherwise the desk merges again, so two teams that
- * apply at once both keep their files. If their files have one name, the later is refused
- * while the earlier has live instances.
+ * apply at once both keep their files. If their files have one name, the later is refused while the
+ * earlier has live instances.
  */
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
   private static final int MOST_QUEUED = 16;
-  
+
   private static final int MOST_RULE_CHARS = 16 << 20;
   private static final long LANE_PATIENCE_NS = Duration.ofSeconds(1).toNanos();
 
@@ -173,7 +173,8 @@ public final class RuleDesk implements Actor {
             startNext();
           }
         };
-    instanceCheck = new InstanceCheck(context, clock, started.base, Set.copyOf(hazard.rules()), decide);
+    instanceCheck =
+        new InstanceCheck(context, clock, started.base, Set.copyOf(hazard.rules()), decide);
   }
 
   /** Asks the leader for the change, or in a dry run the lanes for their past. */
@@ -222,8 +223,6 @@ public final class RuleDesk implements Actor {
     return new Request.ChangeRules(
         files, started.apply.request.fresh(), small ? edit : null, last.number());
   }
-
-  
 
   private void finishDryRun() {
     if (laneTimeout != null) {

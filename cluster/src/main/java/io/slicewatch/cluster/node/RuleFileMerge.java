@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.node;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HashMap;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.TreeMap;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.cluster.verdicts.Retention;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a running copy: its load for the balancer, and its status for operators. */
@@ -72,7 +72,7 @@ final class Reports {
         LoadSample.split(rows, home.range),
         hotKeys,
         parts.isWhole() ? drained(parts.whole()) : List.of(),
- runawayStopsNs());
+        runawayStopsNs());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
@@ -81,19 +81,19 @@ final class Reports {
     return checker.lagNs() + Math.max(0, home.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
   }
 
-
   private Map<Integer, Long> runawayStopsNs() {
     Map<Integer, Long> stopsNs = new TreeMap<>();
     for (RuleVersion rule : home.program().rules()) {
       long cutNs = checker.parts().cutNs(rule.index());
-      if (rule.removedNs() != Long.MAX_VALUE && cutNs < rule.untilNs() - 1 && checker.isInStorm(rule.index())) {
+      if (rule.removedNs() != Long.MAX_VALUE
+          && cutNs < rule.untilNs() - 1
+          && checker.isInStorm(rule.index())) {
         stopsNs.put(rule.index(), Math.max(rule.fromNs(), Math.max(0, cutNs) + 1));
       }
     }
     return stopsNs;
   }
 
-  
   private List<Integer> drained(Engine engine) {
     long expiredNs = home.services.clock().nowNs() - Retention.of(home.map().settings()).ageNs();
 

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.Map;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a copy tells its node's agent every two seconds, for the balancer. Positions are unsigned.

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 

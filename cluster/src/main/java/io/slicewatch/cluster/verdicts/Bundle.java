@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.verdicts;
 
-import java.util.Map;
-import java.util.List;
-import java.nio.ByteBuffer;
 import io.slicewatch.cluster.runtime.Codec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 
 /**
  * An entry that holds again the batches that the {@link Sifter} has spared between two offsets. It
@@ -13,7 +13,11 @@ import io.slicewatch.cluster.runtime.Codec;
  * @param expiredEnds for each rule that it leaves verdicts out of, the offset after the last
  */
 public record Bundle(
-    long firstOffset, long end, long wholeFrom, List<Spared> batches, Map<String, Long> expiredEnds) {
+    long firstOffset,
+    long end,
+    long wholeFrom,
+    List<Spared> batches,
+    Map<String, Long> expiredEnds) {
   private static final byte FORMAT = 4;
 
   /** A batch, with the offset and the time at which it was first stored. */

@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.verdicts;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the log's {@link Bundle}s are. A rule loses its verdicts oldest first, so that no violation

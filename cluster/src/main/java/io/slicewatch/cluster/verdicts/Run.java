@@ -1,9 +1,10 @@
 package io.slicewatch.cluster.verdicts;
 
 import java.util.Collections;
-import java.util.TreeMap;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
 /**
  * A stretch of the verdict log, from one batch of verdicts to the same or a later one.
  *
@@ -39,7 +40,7 @@ public record Run(
       maxNs = Math.max(maxNs, verdict.timeNs());
     }
     Map<String, Long> ofRule = Map.of(VerdictBatch.ruleOf(batch), (long) batch.length);
- return new Run(offset, offset + 1, count, batch.length, minNs, maxNs, nowNs, ofRule);
+    return new Run(offset, offset + 1, count, batch.length, minNs, maxNs, nowNs, ofRule);
   }
 
   Run plus(Run later) {
@@ -55,7 +56,8 @@ public record Run(
         bytes + later.bytes,
         Math.min(minTimeNs, later.minTimeNs),
         Math.max(maxTimeNs, later.maxTimeNs),
-        Math.max(storedNs, later.storedNs), both);
+        Math.max(storedNs, later.storedNs),
+        both);
   }
 
   Run storedAt(long timeNs) {

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.verdicts;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The table of contents of the verdict log, oldest first. Retention drops whole runs, and a new
@@ -32,7 +32,7 @@ final class Runs {
   private long expiredEnd;
 
   void restore(List<Run> saved, long savedExpiredEnd, long savedWholeFrom) {
- wholeFrom = savedWholeFrom;
+    wholeFrom = savedWholeFrom;
     saved.forEach(this::open);
     expiredEnd = savedExpiredEnd;
   }
@@ -52,7 +52,7 @@ final class Runs {
                 run.minTimeNs(),
                 run.maxTimeNs(),
                 run.storedNs(),
- Map.of()));
+                Map.of()));
       }
     }
   }
@@ -107,7 +107,7 @@ final class Runs {
         count(runs.removeFirst(), -1);
       }
     }
- return end;
+    return end;
   }
 
   /** Makes every run count as stored so much later, but not after a time. */

@@ -1,16 +1,16 @@
 package io.slicewatch.cluster.verdicts;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.slicewatch.cluster.verdicts.Bundles.Place;
-import io.slicewatch.cluster.verdicts.Bundle.Spared;
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.verdicts.Bundle.Spared;
+import io.slicewatch.cluster.verdicts.Bundles.Place;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the room that the log needs from the rules that have the most of it.
@@ -101,7 +101,8 @@ final class Sifter {
     }
     List<Place> places = runs.bundles().places();
     int first = 0;
-    while (first < places.size() && (entry == runs.wholeFrom() || places.get(first).entry() != entry)) {
+    while (first < places.size()
+        && (entry == runs.wholeFrom() || places.get(first).entry() != entry)) {
       first++;
     }
     long from = first == places.size() ? runs.wholeFrom() : places.get(first).span().firstOffset();
@@ -140,7 +141,8 @@ final class Sifter {
           stored.read(place, batches -> take(batches, place.span().end()), this::giveUp);
           return;
         }
-        Run run = runs.whole().stream().filter(each -> each.end() > cursor).findFirst().orElse(null);
+        Run run =
+            runs.whole().stream().filter(each -> each.end() > cursor).findFirst().orElse(null);
         long readable = run == null ? end : stored.pastHole(Math.max(cursor, run.firstOffset()));
         if (run == null || readable > cursor) {
           cursor = Math.min(readable, end);
@@ -163,7 +165,10 @@ final class Sifter {
     private void take(StoredBatches.Found found, Run run) {
       long next = Math.min(found.next(), Math.min(run.end(), end));
       List<Spared> batches = new ArrayList<>();
-      found.batches().headMap(next).forEach((offset, batch) -> batches.add(new Spared(offset, run.storedNs(), batch)));
+      found
+          .batches()
+          .headMap(next)
+          .forEach((offset, batch) -> batches.add(new Spared(offset, run.storedNs(), batch)));
       take(batches, next);
     }
 

@@ -1,15 +1,17 @@
 package io.slicewatch.cluster.verdicts;
 
-import java.util.function.Consumer;
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.verdicts.Bundle.Spared;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
-import io.slicewatch.cluster.verdicts.Bundle.Spared;
-import io.slicewatch.cluster.map.Loss;
-import io.slicewatch.cluster.log.Log;
+import java.util.function.Consumer;
 
-/** Reads batches by their cursors, whether they are still in their places or in a {@link Bundle}. */
+/**
+ * Reads batches by their cursors, whether they are still in their places or in a {@link Bundle}.
+ */
 final class StoredBatches {
   /** The batches that are kept from the offset that was asked for, up to {@code next}. */
   record Found(NavigableMap<Long, byte[]> batches, long next) {}
@@ -35,7 +37,8 @@ final class StoredBatches {
   void read(long offset, int maxBytes, Consumer<Found> done, Runnable failed) {
     if (offset < runs.wholeFrom()) {
       Bundles.Place place = Objects.requireNonNull(runs.bundles().from(offset));
-      read(place, spared -> done.accept(page(spared, offset, maxBytes, place.span().end())), failed);
+      read(
+          place, spared -> done.accept(page(spared, offset, maxBytes, place.span().end())), failed);
       return;
     }
     readEntries(offset, maxBytes, entries -> done.accept(batchesIn(entries, offset)), failed);
@@ -43,10 +46,12 @@ final class StoredBatches {
 
   /** Reads the batches of a bundle that have not expired. */
   void read(Bundles.Place place, Consumer<List<Spared>> done, Runnable failed) {
-    readEntries(place.entry(), 1, entries -> done.accept(keptOf(entries.getFirst(), place)), failed);
+    readEntries(
+        place.entry(), 1, entries -> done.accept(keptOf(entries.getFirst(), place)), failed);
   }
 
-  private void readEntries(long offset, int maxBytes, Consumer<List<byte[]>> done, Runnable failed) {
+  private void readEntries(
+      long offset, int maxBytes, Consumer<List<byte[]>> done, Runnable failed) {
     log.read(
         offset,
         maxBytes,

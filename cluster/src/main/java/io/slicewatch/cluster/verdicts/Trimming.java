@@ -82,13 +82,13 @@ final class Trimming {
       firstWanted = isOld ? firstWanted : Math.min(firstWanted, run.firstOffset());
       boolean isUnwanted = isOld || bytes > retention.maxBytes();
       if (!isUnwanted && bytes <= diskLimitBytes) {
-        
+
         break;
       }
       isCutByDisk |= !isUnwanted;
       bytes -= run.bytes();
       forRoom = run.end();
- forAge = isOld ? run.end() : forAge;
+      forAge = isOld ? run.end() : forAge;
     }
     ticksSinceCut = isCutByDisk ? 0 : Math.min(REMEMBERED_TICKS, ticksSinceCut + 1);
     forAge = firstWanted - forAge > IDLE_ENTRIES ? firstWanted : forAge;

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.log.Log;
-import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
@@ -9,7 +8,6 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,7 @@ final class VerdictAppender {
   private final Context context;
   private final Log log;
   private final Runs runs;
- private final StoredBatches stored;
+  private final StoredBatches stored;
   private final BooleanSupplier mustWaitForRoom;
   private final long indexBytes;
   private final long maxQueuedBytes;
@@ -67,7 +65,7 @@ final class VerdictAppender {
     this.context = context;
     this.log = log;
     this.runs = runs;
- this.stored = new StoredBatches(log, runs);
+    this.stored = new StoredBatches(log, runs);
     this.mustWaitForRoom = mustWaitForRoom;
     this.indexBytes = Math.min(memoryBytes / 32, 256 << 20);
     this.maxQueuedBytes = Math.clamp(memoryBytes / 32, 1 << 20, 64 << 20);
@@ -167,7 +165,11 @@ final class VerdictAppender {
     if (readable > offset) {
       unindexed.remove(offset, readable);
     } else if (offsetsBeingRead.size() < MAX_READS && offsetsBeingRead.add(offset)) {
-      stored.read(offset, READ_BACK_BYTES, found -> takeBack(offset, found), () -> offsetsBeingRead.remove(offset));
+      stored.read(
+          offset,
+          READ_BACK_BYTES,
+          found -> takeBack(offset, found),
+          () -> offsetsBeingRead.remove(offset));
     }
   }
 

@@ -64,8 +64,8 @@ public interface VerdictMessage extends Message {
    * @param offsets the cursor of each batch
    * @param ahead for the next {@link Read#ahead}
    * @param expiredEnd the cursor after the last verdict that has left the log with all before it
-   * @param expiredEnds the same for each rule that has had to make room since, and has lost verdicts
-   *     from the request's cursor on
+   * @param expiredEnds the same for each rule that has had to make room since, and has lost
+   *     verdicts from the request's cursor on
    */
   record Page(
       long from,
@@ -74,7 +74,9 @@ public interface VerdictMessage extends Message {
       List<byte[]> batches,
       List<Long> offsets,
       long ahead,
-      long expiredEnd, Map<String, Long> expiredEnds) implements VerdictMessage {
+      long expiredEnd,
+      Map<String, Long> expiredEnds)
+      implements VerdictMessage {
     /** Whether a reader that asked for this cursor misses verdicts, in this page or later. */
     public boolean skipsVerdictsFrom(long cursor) {
       return cursor < completeFrom(null);

@@ -3,7 +3,6 @@ package io.slicewatch.cluster.verdicts;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.Log;
-import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +33,8 @@ final class VerdictReaders {
   private static final long MAX_WAIT_NS = SECONDS.toNanos(60);
 
   /** It asked for {@code cursor}, and reads from {@code offset}, as nothing between is kept. */
- private record Reader(Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead) {
+  private record Reader(
+      Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead) {
     boolean lacks(long batchOffset, byte[] batch) {
       return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
     }
@@ -48,7 +47,7 @@ final class VerdictReaders {
   private final RecentBatches recent;
   private final RecentBatches small;
   private final Runs runs;
- private final StoredBatches stored;
+  private final StoredBatches stored;
 
   /** Beyond this, a read from the disk is not answered, and its sender asks again. */
   private final long maxReadingBytes;
@@ -64,7 +63,7 @@ final class VerdictReaders {
     this.log = log;
 
     this.runs = runs;
- this.stored = new StoredBatches(log, runs);
+    this.stored = new StoredBatches(log, runs);
   }
 
   void read(Address caller, Read read) {
@@ -168,6 +167,7 @@ final class VerdictReaders {
             List.copyOf(batches.values()),
             List.copyOf(batches.keySet()),
             ahead,
-            runs.expiredEnd(), expiredEnds));
+            runs.expiredEnd(),
+            expiredEnds));
   }
 }

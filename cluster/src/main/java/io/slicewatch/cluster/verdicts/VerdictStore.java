@@ -65,9 +65,9 @@ public final class VerdictStore implements LogOwner {
       Map<String, byte[]> values,
       long expiredEnd,
       long cutByDiskNs,
- long wholeFrom,
- List<Bundles.Place> bundles,
- Map<String, Long> expiredEnds) {}
+      long wholeFrom,
+      List<Bundles.Place> bundles,
+      Map<String, Long> expiredEnds) {}
 
   private record Reply(long afterEnd, Runnable send) {}
 
@@ -75,7 +75,9 @@ public final class VerdictStore implements LogOwner {
       Log log,
       VerdictAppender appender,
       VerdictReaders readers,
-      Trimming trimming, Sifter sifter, Context.Timer ticker) {}
+      Trimming trimming,
+      Sifter sifter,
+      Context.Timer ticker) {}
 
   private final Context context;
   private final NodeServices services;
@@ -145,7 +147,16 @@ public final class VerdictStore implements LogOwner {
   @Override
   public byte[] head() {
     return Codec.encode(
-        new State(FORMAT, appliedEnd, runs.whole(), values.all(), runs.expiredEnd(), cutByDiskNs, runs.wholeFrom(), runs.bundles().places(), runs.bundles().expiredEnds()));
+        new State(
+            FORMAT,
+            appliedEnd,
+            runs.whole(),
+            values.all(),
+            runs.expiredEnd(),
+            cutByDiskNs,
+            runs.wholeFrom(),
+            runs.bundles().places(),
+            runs.bundles().expiredEnds()));
   }
 
   @Override
@@ -158,7 +169,9 @@ public final class VerdictStore implements LogOwner {
         new Term(
             log,
             new VerdictAppender(context, log, runs, memoryBytes, trimming::mustWaitForRoom),
-            new VerdictReaders(context, log, memoryBytes, runs), trimming, new Sifter(log, runs),
+            new VerdictReaders(context, log, memoryBytes, runs),
+            trimming,
+            new Sifter(log, runs),
             context.every(TICK_NS, this::tick));
   }
 

@@ -294,7 +294,8 @@ final class Passes {
     window.fill(around, 0, window.size());
     BitSet stopped = stoppedBy(cutNs, rules);
     rules.andNot(stopped);
-    long untilNs = rules.isEmpty() ? stopNs : lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
+    long untilNs =
+        rules.isEmpty() ? stopNs : lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
     rules.or(stopped);
     if (untilNs > cutNs) {
       apply(sink, rules, cutNs, untilNs);
@@ -329,8 +330,8 @@ final class Passes {
     Lookahead lookahead = sink.lookahead();
     BitSet unsure = new BitSet();
     BitSet running = (BitSet) rules.clone();
- running.andNot(stoppedBy(cutNs, rules));
- for (int rule : lookahead == null ? new int[0] : running.stream().toArray()) {
+    running.andNot(stoppedBy(cutNs, rules));
+    for (int rule : lookahead == null ? new int[0] : running.stream().toArray()) {
       BitSet only = new BitSet();
       only.set(rule);
       boolean isExact = held.view(typesOf(only)).bounds(cutNs, untilNs).equals(Bounds.NONE);

@@ -1,9 +1,8 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -58,7 +57,7 @@ final class KeyLinks {
   int[] countByKeySet = {};
 
   private final Engine engine;
- private final Program program;
+  private final Program program;
   private final long firstTop;
   private final long topSpan;
   private final @Nullable Plan[] plans;
@@ -66,8 +65,8 @@ final class KeyLinks {
   private long[] hashByField = {};
 
   KeyLinks(Engine engine) {
- this.engine = engine;
- this.program = engine.program();
+    this.engine = engine;
+    this.program = engine.program();
     this.firstTop = engine.range().first() >>> Integer.SIZE;
     this.topSpan = (engine.range().last() >>> Integer.SIZE) - firstTop;
     this.plans = new Plan[program.types().size()];

@@ -150,8 +150,7 @@ public final class Races implements Lookahead, VerdictSink {
     if (resumed.isPresent()) {
       return resumed.getAsLong();
     }
-    chains =
-        chains != null ? chains : new KeyChains(new KeyLinks(engine));
+    chains = chains != null ? chains : new KeyChains(new KeyLinks(engine));
     chains.link(around);
     Slices slices = new Slices(chains, engine.program(), engine.sources());
     RaceSearch search =

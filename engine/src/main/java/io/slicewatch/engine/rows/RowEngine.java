@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Caveats;
 import io.slicewatch.engine.ColdStore;
 import io.slicewatch.engine.DueInstance;
+import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Caveats;
+import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;

@@ -1,23 +1,26 @@
 package io.slicewatch.engine.gaps;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.RandomCase;
-import io.slicewatch.engine.Input;
-import io.slicewatch.engine.Fleet;
 
-/** One of three random rules is removed, and then stopped at a time that engines may have passed. */
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Input;
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * One of three random rules is removed, and then stopped at a time that engines may have passed.
+ */
 class EarlyStopsTest {
   static IntStream seeds() {
     return RandomCase.seeds(300);
@@ -40,7 +43,8 @@ class EarlyStopsTest {
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);
-    List<? extends Input> inputs = given.random.nextBoolean() ? gaps.inputs() : Input.accepted(given.trace);
+    List<? extends Input> inputs =
+        given.random.nextBoolean() ? gaps.inputs() : Input.accepted(given.trace);
 
     List<Verdict> unstopped = Fleet.plain(removed).run(inputs, given.endNs);
     List<Verdict> replayed = Fleet.plain(stopped).run(inputs, given.endNs);
@@ -60,6 +64,9 @@ class EarlyStopsTest {
                 .filter(each -> !each.rule().name().equals("r0") || each.decidedNs() < gap.fromNs())
                 .toList());
     added.addAll(unstopped);
-    assertThat(Fleet.json(live)).as(given.text).containsAll(Fleet.json(replayed)).isSubsetOf(Fleet.json(added));
+    assertThat(Fleet.json(live))
+        .as(given.text)
+        .containsAll(Fleet.json(replayed))
+        .isSubsetOf(Fleet.json(added));
   }
 }

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.program;
 
-import java.util.Map;
 import io.slicewatch.rules.RuleSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,13 @@ public record AppliedRules(
   public static final long PENDING = Long.MAX_VALUE;
 
   /** A change that stops nothing early. */
-  public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes, Set<Integer> retired, @Nullable List<String> removed, boolean adjusts) {
+  public AppliedRules(
+      RuleSet rules,
+      long fromNs,
+      Set<String> acceptedTypes,
+      Set<Integer> retired,
+      @Nullable List<String> removed,
+      boolean adjusts) {
     this(rules, fromNs, acceptedTypes, retired, Map.of(), removed, adjusts);
   }
 

@@ -38,8 +38,6 @@ public final class Line {
   /** The line to try if this one's guard does not hold. */
   @Nullable Line next;
 
-  
-
   private final Transition source;
   private final int state;
   private final int number;

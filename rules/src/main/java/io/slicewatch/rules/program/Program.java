@@ -35,7 +35,8 @@ public final class Program {
     Linker linker = new Linker();
     history.forEach(linker::apply);
     this.rules = linker.finish();
-    this.stoppedEarly = rules.stream().filter(rule -> rule.untilNs() < rule.verdictsUntilNs()).toList();
+    this.stoppedEarly =
+        rules.stream().filter(rule -> rule.untilNs() < rule.verdictsUntilNs()).toList();
     this.types = List.copyOf(linker.types);
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;

@@ -31,7 +31,7 @@ public final class Route {
 
   private record Lines(Line[][] byState, @Nullable Line[] first) {}
 
- private final RuleVersion rule;
+  private final RuleVersion rule;
   private final int trigger;
   private final EventType type;
   private final long fromNs;
@@ -70,7 +70,7 @@ public final class Route {
     } else {
       this.kind = openBits == 0 ? Kind.POINT : openBits == -1 ? Kind.EVERYWHERE : Kind.RANGE;
     }
-    }
+  }
 
   private Lines compiled() {
     Lines known = lines;
@@ -161,7 +161,9 @@ public final class Route {
    * @param originalNs its own time
    */
   public boolean takesLateNews(long timeNs, long originalNs) {
-    return timeNs >= untilNs && untilNs == rule.untilNs() && earliestNs(originalNs) < rule.verdictsUntilNs();
+    return timeNs >= untilNs
+        && untilNs == rule.untilNs()
+        && earliestNs(originalNs) < rule.verdictsUntilNs();
   }
 
   /** The earliest time among others that a late event may have, given both sides' bounds. */

@@ -1,22 +1,19 @@
 package io.slicewatch.rules.program;
 
-import java.lang.ref.WeakReference;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One text of a rule, compiled, and the stretch of event time in which it runs.
@@ -42,11 +39,11 @@ public final class RuleVersion {
   private final long drainFromNs;
   private final long untilNs;
   private final long nextEditNs;
- private final long lastEditNs;
+  private final long lastEditNs;
   private final Set<String> pastGapTypes;
   private final int[] levels;
   private final Layout layout;
-  
+
   private final Variables variables;
   private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
@@ -69,7 +66,7 @@ public final class RuleVersion {
     this.drainFromNs = history.drainFromNs;
     this.untilNs = history.untilNs;
     this.nextEditNs = nextEditNs;
- this.lastEditNs = history.lastEditNs();
+    this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
     this.levels = written.levels();
@@ -93,9 +90,7 @@ public final class RuleVersion {
       return this;
     }
     Long editNs = spliced().editsNs.higher(timeNs);
-    return editNs == null || editNs == AppliedRules.PENDING
-        ? this
-        : before(editNs);
+    return editNs == null || editNs == AppliedRules.PENDING ? this : before(editNs);
   }
 
   private synchronized RuleVersion before(long editNs) {
@@ -114,7 +109,8 @@ public final class RuleVersion {
   }
 
   private synchronized SplicedRule splice() {
-    SplicedRule made = Objects.requireNonNullElseGet(spliced, () -> new SplicedRule(history, nextEditNs));
+    SplicedRule made =
+        Objects.requireNonNullElseGet(spliced, () -> new SplicedRule(history, nextEditNs));
     spliced = made;
     return made;
   }
@@ -158,7 +154,8 @@ public final class RuleVersion {
 
   /** The machine that runs, with every edit spliced in. */
   public Rule rule() {
-    return spliced().rule; }
+    return spliced().rule;
+  }
 
   public long fromNs() {
     return fromNs;
@@ -258,7 +255,8 @@ public final class RuleVersion {
   }
 
   Timer[] timers() {
-    return spliced().timers; }
+    return spliced().timers;
+  }
 
   @Override
   public String toString() {

@@ -1,12 +1,12 @@
 package io.slicewatch.rules.program;
 
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.NavigableSet;
-import java.util.NavigableMap;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.ast.Rule;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A version's machine with its edits {@linkplain Splicer spliced in}. Each later edit of the rule

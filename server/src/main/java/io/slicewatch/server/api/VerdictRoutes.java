@@ -86,8 +86,8 @@ final class VerdictRoutes {
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
     String rule = call.parameter("rule");
- long completeFrom = 0;
- boolean hasSkipped = false;
+    long completeFrom = 0;
+    boolean hasSkipped = false;
     Page page;
     do {
       call.unreserve();
@@ -123,7 +123,7 @@ final class VerdictRoutes {
         .with("Slicewatch-Ahead", ahead)
         .with("Slicewatch-End", Math.max(end, page.end()))
         .with("Slicewatch-Complete", completeFrom)
- .with("Slicewatch-Skipped", hasSkipped);
+        .with("Slicewatch-Skipped", hasSkipped);
   }
 
   /** Reads as much as fits in the memory that it reserves, and at least one batch. */

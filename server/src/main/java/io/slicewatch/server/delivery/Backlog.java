@@ -186,7 +186,7 @@ final class Backlog {
     Entry entry = new Entry(verdict);
     entries.add(entry);
     listed++;
- longestPile = Math.max(longestPile, entries.size());
+    longestPile = Math.max(longestPile, entries.size());
     bytes += entry.verdict.length;
     if (subject == Subject.VIOLATIONS) {
       waitingViolations.put(entry.id, entry);
@@ -455,7 +455,7 @@ final class Backlog {
     for (Entry entry : pile.entries) {
       if (kept.entries.size() < 2 * LISTED_FOR_A_RULE) {
         kept.entries.add(entry);
- longestPile = Math.max(longestPile, kept.entries.size());
+        longestPile = Math.max(longestPile, kept.entries.size());
       } else {
         kept.entries.getLast().count += entry.count;
         forget(entry, pile);

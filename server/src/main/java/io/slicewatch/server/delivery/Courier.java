@@ -93,7 +93,7 @@ final class Courier implements Runnable {
     saved = destination.progress(log);
     settled = saved.cursor();
     told = Math.max(settled, saved.told());
- expiredUpTo = 0;
+    expiredUpTo = 0;
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);

@@ -199,7 +199,8 @@ class VerdictLogTest {
     }
 
     List<Long> kept = list().stream().filter(id -> id == 0 || id >= 1_600_000).toList();
-    assertThat(kept).isEqualTo(LongStream.range(3_100_000 - kept.size(), 3_100_000).boxed().toList());
+    assertThat(kept)
+        .isEqualTo(LongStream.range(3_100_000 - kept.size(), 3_100_000).boxed().toList());
   }
 
   private void failOver() {

@@ -1,25 +1,26 @@
 package io.slicewatch.simulator.shard;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.simulator.cluster.Shape;
-import org.junit.jupiter.api.parallel.Isolated;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
+import io.slicewatch.simulator.load.Application;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.node.NodeAgent;
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.cluster.control.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Ten rules are edited again and again, with events after each edit. */
 @Isolated
@@ -47,7 +48,9 @@ class EditsAndMemoryTest {
 
     long grownBytes = heapAfterEdits(EDITS) - beforeBytes;
 
-    assertThat(grownBytes / (NODES * RULES * EDITS)).as("bytes for each version").isLessThan(16 << 10);
+    assertThat(grownBytes / (NODES * RULES * EDITS))
+        .as("bytes for each version")
+        .isLessThan(16 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
@@ -73,6 +76,7 @@ class EditsAndMemoryTest {
         .isInstanceOf(Reply.Applied.class);
     rig.play(20, 1, i -> shop.emit("e", Map.of("id", number + "-" + i / 2)));
     NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
-    programs.add(new WeakReference<>(agent.services().programs().latest(requireNonNull(agent.map()))));
+    programs.add(
+        new WeakReference<>(agent.services().programs().latest(requireNonNull(agent.map()))));
   }
 }

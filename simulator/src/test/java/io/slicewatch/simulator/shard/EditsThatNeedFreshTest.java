@@ -1,12 +1,13 @@
 package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.control.Request;
+
 import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.load.Application;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** A card's window outlasts an edit, in a rule whose accounts have instances too. */
 class EditsThatNeedFreshTest {

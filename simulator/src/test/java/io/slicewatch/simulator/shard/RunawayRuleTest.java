@@ -1,28 +1,29 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.cluster.map.LogChain;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.slicewatch.simulator.cluster.Shape;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.cluster.control.Request;
+
 import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /**
- * A rule has 1ms for 1m. Simulated work takes no time, so it is kept behind by losing its
- * verdicts on their way to the verdict log.
+ * A rule has 1ms for 1m. Simulated work takes no time, so it is kept behind by losing its verdicts
+ * on their way to the verdict log.
  */
 class RunawayRuleTest {
   /** More verdicts than the copies can keep, and a five-hundredth of those that are due. */
@@ -41,7 +42,8 @@ class RunawayRuleTest {
       }
       """;
 
-  private final ShardRig rig = new ShardRig(SOUND + RUNAWAY, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
+  private final ShardRig rig =
+      new ShardRig(SOUND + RUNAWAY, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
   private final Application shop = rig.source("shop", "job", "hold", "capture");
   private final Map<Verdict, Set<Long>> copiesByGap = new HashMap<>();
 
@@ -61,7 +63,8 @@ class RunawayRuleTest {
     rig.world
         .network()
         .setFilter((_, _, message) ->
-            message instanceof VerdictMessage.Publish publish && VerdictBatch.ruleOf(publish.batch()).equals("nag"));
+            message instanceof VerdictMessage.Publish publish
+                && VerdictBatch.ruleOf(publish.batch()).equals("nag"));
     int logNode = rig.cluster.map().log(LogChain.VERDICTS).primary().node();
     // No message is lost inside a node.
     for (int choice = 0; rig.copies().stream().anyMatch(copy -> copy.node() == logNode); choice++) {
@@ -93,7 +96,8 @@ class RunawayRuleTest {
         .isInstanceOf(Reply.Applied.class);
     rig.run(6);
     rig.world.network().setFilter((_, _, _) -> false);
-    rig.world.runUntil(() -> rig.subscriber.deliveries().size() > MOST_WAITING, Duration.ofSeconds(10));
+    rig.world.runUntil(
+        () -> rig.subscriber.deliveries().size() > MOST_WAITING, Duration.ofSeconds(10));
     assertThat(rig.subscriber.deliveries().size()).isBetween(1, MOST_WAITING);
 
     assertThat(rig.total(ShardStatus::rows)).isZero();

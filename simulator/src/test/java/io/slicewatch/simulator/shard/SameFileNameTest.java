@@ -1,15 +1,16 @@
 package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Map;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.control.Request;
+
 import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.simulator.load.Application;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** A second team applies a file with the name of the first team's. */
 class SameFileNameTest {
@@ -33,7 +34,8 @@ class SameFileNameTest {
   void itIsRefusedFromTheFirstEventUntilTheLastInstanceHasEnded() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertRefused(apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
+    assertRefused(
+        apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
     assertRefused(
         ask(new Request.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
     rig.run(35);

@@ -252,7 +252,9 @@ final class Model {
         backlogged ? 1 : cores,
         sample(truth, 256),
         truth.rowSplit,
-        List.of(), List.of(), Map.of());
+        List.of(),
+        List.of(),
+        Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
