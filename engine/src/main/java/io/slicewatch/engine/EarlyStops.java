@@ -15,9 +15,6 @@ import java.util.Map;
  * and so cannot tell whether one races with a failure just before it.
  */
 public final class EarlyStops implements VerdictSink {
-  private static final String REASON =
-      "this rule was removed at %s, when it had more work than the cluster could do. It was stopped"
-          + " at once, so failures from %s on may have no verdict.";
 
   private final Engine engine;
   private final VerdictSink sink;
@@ -67,7 +64,8 @@ public final class EarlyStops implements VerdictSink {
             removedNs,
             "failures may be missing",
             List.of(),
-            REASON.formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
+            ("this rule was removed at %s, when it had more work than the cluster could do. It was stopped"
+          + " at once, so failures from %s on may have no verdict.").formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
             List.of(gap)));
   }
 
