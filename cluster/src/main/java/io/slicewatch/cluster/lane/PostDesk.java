@@ -518,6 +518,7 @@ public final class PostDesk implements Actor {
         Stream.concat(open.values().stream(), rereading.values().stream())
             .mapToLong(post -> post.earliestNs)
             .reduce(doneNs, Math::min);
-    return new Report(services.bootId(), doneNs - 1, errorNs, hasLease(), unloggedByLane.get(lane));
+    boolean takesPosts = postLanes().stream().anyMatch(each -> each.id() == lane);
+    return new Report(services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unloggedByLane.get(lane));
   }
 }

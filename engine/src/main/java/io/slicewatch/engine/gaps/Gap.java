@@ -33,13 +33,13 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     MALFORMED("sent an event that was refused as malformed"),
     FUTURE("sent an event that was refused for being ahead of the cluster's clock"),
     DIED("died with events unsent"),
-    LATE("sent an event that was refused as late"),
+    LATE("sent an event that was refused as late, or accepted when its time was partly judged"),
     PAST("emitted events before this version of the rule took effect"),
     DROPPED("dropped an event, or had it refused"),
 
     /**
-     * Accepted events in the gap may have happened at any earlier moment of it. So no order is
-     * certain, even where the types only read.
+     * Accepted events in the gap may have happened at any earlier moment of it, or be repeats. So no
+     * order is certain, even where the types only read.
      */
     DELAYED("posted events without times while the cluster could not take them promptly"),
     CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),

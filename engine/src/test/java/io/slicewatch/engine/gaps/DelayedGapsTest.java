@@ -1,0 +1,61 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Gaps in which a posted event may be a retry, or a repeat. Times are in seconds. */
+class DelayedGapsTest extends Scenarios {
+  static Stream<Arguments> repeats() {
+    return Stream.of(
+        Arguments.of("at most once", List.of(21, 30)),
+        Arguments.of("at most once", List.of(19, 30)),
+        Arguments.of("at most once", List.of(21, 50)),
+        Arguments.of("at most once in any 1h", List.of(21, 30)),
+        Arguments.of("at most once in any 1h", List.of(10, 30)),
+        Arguments.of("at most 2 times", List.of(21, 25, 30)),
+        Arguments.of("at most 2 times", List.of(21, 30, 100)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("repeats")
+  void aPossibleRepeatMakesNoViolation(String limit, List<Integer> seconds) {
+    String rule = "event charge(id: key) rule few per id { expect charge %s }";
+    program = Program.of(RuleSet.compile(rule.formatted(limit)));
+    for (int from : List.of(20, 40)) {
+      Gap piece = new Gap(from, "http", List.of("charge"), at(from), Gap.Reason.DELAYED);
+      trace.notice(new Stretch(at(from), piece, at(from + 21)));
+    }
+    seconds.forEach(second -> trace.event(second, "charge", Map.of("id", "retried")));
+    List.of(70, 71, 72).forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
+
+    assertThat(verdicts("few")).contains("retried " + seconds.getLast() + " inconclusive");
+    assertThat(run())
+        .filteredOn(Verdict::isViolation)
+        .extracting(violation -> violation.binding().get("id"))
+        .containsOnly("planted");
+  }
+
+  @Test
+  void aStoredNoticeOfItsKeysIsReadAndChangesNothing() {
+    ByteBuffer stored = ByteBuffer.allocate(42).put((byte) 2).put((byte) 5).putLong(at(40));
+    stored.putInt(1).putLong(GAP).putInt(16);
+    Gap delay = new Gap(GAP, "http", List.of("capture"), at(5), Gap.Reason.DELAYED);
+    trace.hold(0, "a", "h").notice(new Stretch(at(5), delay, at(35)));
+    trace.notice(GapNotice.decode(stored.array(), 0, stored.capacity()));
+
+    assertThat(verdicts(SETTLED)).containsExactly("* 5 inconclusive", "h 30 inconclusive");
+  }
+}
