@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ record LaneHead(
    *
    * @param first 0 before version 3
    * @param logged the types of its records, if it has declared others since
+   * @param allTypes see {@link Source#allTypes}
    */
   record StoredSource(
       int ref,
@@ -69,5 +72,7 @@ record LaneHead(
       long silentNs,
       long listing,
       @Nullable Long bookmark,
-      @Nullable List<EventSchema> logged) {}
+      @Nullable List<EventSchema> logged,
+      @JsonInclude(Include.NON_DEFAULT) boolean paused,
+      @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
 }
