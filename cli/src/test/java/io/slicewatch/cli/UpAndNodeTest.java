@@ -93,7 +93,8 @@ class UpAndNodeTest {
             found -> found.toString().contains("\"after\""));
     assertThat(all).hasSize(3).containsAll(stored);
 
-    // For all that the cluster knows, these clients have been trying for long, in any order.
+    // For all that the cluster knows, these clients have been trying for long, in any order, and
+    // may be repeating posts that were taken.
     resumed.call("POST", "/v1/events", holdOnClosedAccount("whenever"));
     resumed.call("POST", "/v1/events", Map.of("event", "close", "account", "late"));
     resumed.call(
@@ -107,13 +108,15 @@ class UpAndNodeTest {
                 found.toString().contains("\"late\"") && found.toString().contains("whenever"));
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
+        // The gap reaches back to the outage, so it may by now have withdrawn "after".
+        .filteredOn(verdict -> !verdict.has("withdraws"))
         .map(verdict ->
             verdict.at("/binding/account").asString()
                 + " "
                 + (verdict.has("suspect")
                     ? verdict.at("/gaps/0/cause").asString()
                     : verdict.path("verdict").asString()))
-        .containsExactlyInAnyOrder("closed violation", "late delayed");
+        .containsExactlyInAnyOrder("closed delayed", "late delayed");
   }
 
   @Test

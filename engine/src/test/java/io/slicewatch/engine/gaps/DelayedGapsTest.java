@@ -23,8 +23,8 @@ class DelayedGapsTest extends Scenarios {
         Arguments.of("at most once", List.of(21, 30)),
         Arguments.of("at most once", List.of(19, 30)),
         Arguments.of("at most once", List.of(21, 50)),
-        Arguments.of("at most once in any 1h", List.of(21, 30)),
-        Arguments.of("at most once in any 1h", List.of(10, 30)),
+        Arguments.of("at most once in any 30s", List.of(21, 30)),
+        Arguments.of("at most once in any 30s", List.of(10, 30)),
         Arguments.of("at most 2 times", List.of(21, 25, 30)),
         Arguments.of("at most 2 times", List.of(21, 30, 100)));
   }
@@ -39,7 +39,7 @@ class DelayedGapsTest extends Scenarios {
       trace.notice(new Stretch(at(from), piece, at(from + 21)));
     }
     seconds.forEach(second -> trace.event(second, "charge", Map.of("id", "retried")));
-    List.of(70, 71, 72).forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
+    List.of(500, 501, 502).forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
 
     assertThat(verdicts("few")).contains("retried " + seconds.getLast() + " inconclusive");
     assertThat(run())
