@@ -1,16 +1,23 @@
 package io.slicewatch.cluster.lane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toMap;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemas the types that records refer to by index
  * @param values the records' trace IDs and field values
- * @param arrival when the post reached its node. It is null if the events have their own times, or
+ * @param arrival when the post reached its node. It is null if the events come with a promise, or
  *     count as happening when the lane takes them
  * @param relay null unless the post relays a log
  * @param loan null if the client numbers the events
+ * @param batching null unless events may have their own times without a promise
  */
 public record Post(
     List<EventSchema> schemas,
@@ -30,7 +38,8 @@ public record Post(
     byte[] values,
     @Nullable Arrival arrival,
     @Nullable Relay relay,
-    @Nullable Loan loan) {
+    @Nullable Loan loan,
+    @Nullable Batching batching) {
   /** Makes a post as it reaches its node's desk. */
   public Post(
       List<EventSchema> schemas,
@@ -38,7 +47,7 @@ public record Post(
       byte[] values,
       @Nullable Arrival arrival,
       @Nullable Relay relay) {
-    this(schemas, parts, values, arrival, relay, null);
+    this(schemas, parts, values, arrival, relay, null, null);
   }
 
   /** Makes a post that relays no log. */
@@ -102,6 +111,14 @@ public record Post(
     }
   }
 
+  /**
+   * What a sender says of the times that it gives without a promise. See {@link SenderDelays}.
+   *
+   * @param maxDelayNs how long after an event its post may reach a node
+   * @param errorNs how wrong the times may be, either way
+   */
+  public record Batching(long maxDelayNs, long errorNs) {}
+
   /** Who chose a part's incarnation and sequence numbers. */
   public enum Numbering {
     /** The client. Its posts must follow one another with no number missing. */
@@ -161,6 +178,19 @@ public record Post(
     Part numbered(long newIncarnation, long newFirstSequence) {
       return new Part(source, numbering, newIncarnation, newFirstSequence, ownTimes, lines);
     }
+
+    /**
+     * For events that may come from many producers, so that the lines' order says nothing of
+     * theirs. Each is placed by its time and tag alone, and races with those that it is close to.
+     */
+    Part unordered(ToLongFunction<Line> timeNs) {
+      List<Line> byTime =
+          lines.stream()
+              .sorted(comparingLong(line -> Math.max(timeNs.applyAsLong(line), line.tagNs + 1)))
+              .toList();
+      return new Part(
+          source, numbering, Sources.unordered(incarnation), firstSequence, ownTimes, byTime);
+    }
   }
 
   /**
@@ -181,7 +211,8 @@ public record Post(
     "lost",
     "traceOffset",
     "offset",
-    "length"
+    "length",
+    "tagGiver"
   })
   public record Line(
       int number,
@@ -191,14 +222,64 @@ public record Post(
       boolean lost,
       int traceOffset,
       int offset,
-      int length) {}
+      int length,
+      long tagGiver) {
+    /** An event with no tag, or one that is only a time. */
+    public Line(
+        int number,
+        int schema,
+        long timeNs,
+        long tagNs,
+        boolean lost,
+        int traceOffset,
+        int offset,
+        int length) {
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+    }
+  }
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
-    return new Post(schemas, newParts, values, newArrival, relay, loan);
+    return new Post(schemas, newParts, values, newArrival, relay, loan, batching);
   }
 
   Post with(Loan newLoan) {
-    return new Post(schemas, parts, values, arrival, relay, newLoan);
+    return new Post(schemas, parts, values, arrival, relay, newLoan, batching);
+  }
+
+  public Post with(@Nullable Batching newBatching) {
+    return new Post(schemas, parts, values, arrival, relay, loan, newBatching);
+  }
+
+  /** How far back from the post's arrival an event's bound may reach, if its clock is slow too. */
+  long reachNs() {
+    return batching == null ? 0 : batching.maxDelayNs + 2 * batching.errorNs;
+  }
+
+  /** {@link #reachNs} for each declared type. It is empty for a post that has no arrival. */
+  Map<String, Long> delayNsByType() {
+    return schemas.stream()
+        .filter(schema -> arrival != null && !schema.fields().isEmpty())
+        .collect(toMap(EventSchema::name, _ -> reachNs(), Math::max, TreeMap::new));
+  }
+
+  /** Whether any line has a time of its own, and no promise. */
+  boolean hasBatchedTimes() {
+    return earliestBatchedNs() != Long.MAX_VALUE;
+  }
+
+  /**
+   * The earliest that a line with a time but no promise may have happened, or the greatest long.
+   */
+  long earliestBatchedNs() {
+    if (batching == null) {
+      return Long.MAX_VALUE;
+    }
+    long errorNs = batching.errorNs;
+    return parts.stream()
+        .flatMap(part -> part.lines.stream())
+        .filter(line -> line.timeNs != ABSENT)
+        .mapToLong(line -> Math.max(line.timeNs, errorNs) - errorNs)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Makes lanes and incarnations of clients' names for things. It must never change. */
@@ -224,20 +305,23 @@ public record Post(
   /** Tells a lane that events of these types may be posted without times. There is no answer. */
   public record Expect(Set<String> types) implements LaneMessage {}
 
+  /** Tells a lane of a post's {@link #delayNsByType}. There is no answer. */
+  public record ExpectDelays(Map<String, Long> delayNsByType) implements LaneMessage {}
+
   /**
    * The post is committed.
    *
    * @param repeated the events that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
-   * @param tagNs a signed causal tag for what follows these events
+   * @param tag a causal tag for what follows these events
    * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */
   public record Taken(
       int repeated,
       boolean repeatsMayBeRefused,
       Map<Integer, DropReason> refused,
-      long tagNs,
+      Tag tag,
       long answerAtNs)
       implements LaneMessage {}
 

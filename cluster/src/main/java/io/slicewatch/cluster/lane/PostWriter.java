@@ -44,7 +44,7 @@ final class PostWriter implements Intake.Refusals {
   /**
    * Prepares to write.
    *
-   * @param stamps null if the events have their own times
+   * @param stamps null if the events come with a promise
    * @param promisedNs what had been promised of those times before this post
    */
   PostWriter(
@@ -142,22 +142,30 @@ final class PostWriter implements Intake.Refusals {
 
   /** Gives a line's effective time, and tells the block its bounds and its cause. */
   private long time(Post.Line line) {
-    long ownNs = stamps != null ? stamps.timeNs(line) : line.timeNs();
+    long ownNs = givenNs(line);
     long timeNs = Math.max(Math.max(lastNs, ownNs), line.tagNs() + 1);
     long liftNs;
-    if (stamps != null) {
+    if (stamps != null && line.timeNs() == Post.ABSENT) {
       liftNs = timeNs - stamps.firstNs();
       block.bound(stamps.earlyNs(), stamps.lateNs());
     } else {
-      long errorNs = requireNonNull(part.ownTimes()).errorNs();
+      Post.Batching batching = post.batching();
+      long errorNs =
+          batching != null ? batching.errorNs() : requireNonNull(part.ownTimes()).errorNs();
       // As in a file, times with no bound stay exact when they are lifted.
       liftNs = errorNs == 0 ? 0 : timeNs - Math.max(0, ownNs);
       block.bound(errorNs, errorNs);
     }
     block.cause(
-        isWild(timeNs) ? 0 : Math.min(liftNs, MAX_LIFT_NS), Math.max(Tags.NONE, line.tagNs()));
+        isWild(timeNs) ? 0 : Math.min(liftNs, MAX_LIFT_NS),
+        Math.max(Tags.NONE, line.tagNs()),
+        line.tagGiver());
     lastNs = isWild(timeNs) ? lastNs : timeNs;
     return timeNs;
+  }
+
+  private long givenNs(Post.Line line) {
+    return stamps != null ? stamps.timeNs(line) : line.timeNs();
   }
 
   private boolean isWild(long timeNs) {
@@ -187,8 +195,8 @@ final class PostWriter implements Intake.Refusals {
   public Intake.Between trueTimeOf(long sequence) {
     List<Post.Line> lines = part.lines();
     int index = (int) (sequence - part.firstSequence());
-    long ownNs = stamps != null ? stamps.timeNs(lines.get(index)) : lines.get(index).timeNs();
-    if (stamps != null || !isWild(ownNs)) {
+    long ownNs = givenNs(lines.get(index));
+    if (!isWild(lines.get(index).timeNs())) {
       long timeNs = Math.clamp(Math.max(lastNs, ownNs), 1, nowNs + Protocol.MAX_AHEAD_NS);
       return new Intake.Between(timeNs, timeNs);
     }
@@ -196,7 +204,7 @@ final class PostWriter implements Intake.Refusals {
     while (nextTimelyLine < lines.size() && isWild(lines.get(nextTimelyLine).timeNs())) {
       nextTimelyLine++;
     }
-    long untilNs = nextTimelyLine < lines.size() ? lines.get(nextTimelyLine).timeNs() : nowNs;
+    long untilNs = nextTimelyLine < lines.size() ? givenNs(lines.get(nextTimelyLine)) : nowNs;
     long afterNs = Sources.isOrdered(part.incarnation()) ? lastNs : 0;
     untilNs = Math.max(Math.max(1, afterNs), untilNs);
     return new Intake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);

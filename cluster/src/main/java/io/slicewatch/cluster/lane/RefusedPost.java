@@ -108,7 +108,9 @@ final class RefusedPost {
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, 0));
     Post.OwnTimes own = first.ownTimes();
     long errorNs = own == null ? arrival.errorNs() : own.errorNs();
-    long earliestNs = Math.max(1, own == null ? arrival.earliestNs() - errorNs : promisedNs + 1);
+    long heldSinceNs = arrival.earliestNs() - errorNs - post.reachNs();
+    long earliestNs = Math.max(1, own == null ? heldSinceNs : promisedNs + 1);
+    errorNs = post.batching() == null ? errorNs : Math.max(errorNs, post.batching().errorNs());
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
     long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
     for (Post.Part part : post.parts()) {
@@ -262,7 +264,7 @@ final class RefusedPost {
         line.lost()
             ? 0
             : Hashing.komihash5_0().hashBytesToLong(bytes, line.offset(), line.length()) | 1;
-    long ownNs = part.ownTimes() == null ? Post.ABSENT : line.timeNs();
+    long ownNs = part.ownTimes() == null && post.batching() == null ? Post.ABSENT : line.timeNs();
     return new Event(part.source(), schema.name(), keysOf(schema, line, bytes), values, ownNs);
   }
 
