@@ -50,6 +50,8 @@ That needs no state. In 1,000 pairs of posts from two sources, each on a new con
 
 ## Retries
 
+[Leases, a watermark and one gap](post-leases.md) have since replaced the wait that is chosen here.
+
 I had hoped that bounds would replace the wait for retries. They cannot. After a node dies, or answers 429, the client's next
 try is a new request, and nothing in it says when it was first sent. `DelayedPostsTest` has the cases.
 

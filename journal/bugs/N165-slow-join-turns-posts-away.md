@@ -18,3 +18,5 @@ A post that a node refuses at once is not counted either: its client can turn to
 **Tests.** `JoiningNodeTest.aPostThatItTurnedAwayBeforeThenIsInAGap`, which failed before, and `butNotIfTheLaneWasWaitingForIt`. `ArrivalsTest.aStartingNodeTellsSinceWhenItKeptAPostThatItTurnedAway` has the real port. In the tester's script, 43 violations were reported while the node was still joining, and all were withdrawn.
 
 **Cost.** Such a join is a gap of some seconds for every type that is posted without times. A lane that fails over within that minute logs the gap again.
+
+**Since then** every post that a node turns away is [a gap](../post-leases.md), whether or not a lane was waiting, and the second test is gone.

@@ -12,3 +12,5 @@ State: fixed
 It does not make a type awaited, or one 413 would do so for every type, for a week.
 
 **Test.** `PostedTimesTest.aRetryThatIsRefusedIsNotBlamedForTheFault`. **Cost.** An unreadable post in such a wait leaves every key in doubt.
+
+**Since then** no such gap [has keys](../post-leases.md).

@@ -1,6 +1,6 @@
 # N414: posts without times from a client that was cut off from the cluster, or from one node, were blamed
 
-State: open
+State: fixed
 
 **Found by** a check of promises on real nodes, in one run of two.
 
@@ -12,6 +12,6 @@ only a node that was cut off, so its retries came after that. The other orders o
 **A second form,** also in one run of two. Clients could not reach one node, which its peers could. One post to it timed out and went to another node, and four timeouts were false violations. No node saw any trouble, so there was no gap.
 That is time on the network, which [the manual](../../docs/http.md) leaves out of a post's bound. Emitters that take a detour show such a fault, so it is not always unknowable.
 
-**Not tried.** Not narrowing while a member is down would cover it, but would blind rules for every key whenever a node is lost for good. The node that turned the posts away could report that when it returns, but by then violations may be out.
+**Weighed at first.** Not narrowing while a member is down would cover it, but would blind rules for every key whenever a node is lost for good. The node that turned the posts away could report that when it returns, but by then violations may be out.
 
-**Test.** None.
+**Fix.** Both of those, with the first only for nodes that have lately had posts: see [W10](W10-post-beside-a-cut-off-node.md), which has the tests. The second form is a stated limit: a post whose client reached no node counts as later.

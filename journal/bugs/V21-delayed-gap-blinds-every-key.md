@@ -1,6 +1,6 @@
 # V21: a node's restart under posts without times blinded rules for every key
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, in a review of what the docs admit, and reproduced in the simulator and on real processes.
 
@@ -37,7 +37,12 @@ That costs a lane's head 2 MiB during a wait with over 32,768 keys.
 | Each shard notes the bindings of the events that it gets in the gap | Exact, but the engine cannot tell posts from emitters' events. It would keep an entry for every event of those types, just when the cluster is behind. Posts that were turned away never reach it |
 | Exact keys on a shard's disk | The engine judges a failure without I/O. Not built |
 
-**Left.** This moves the limit and does not remove it. With many rules or shards, or at a second such fault while the first still bears on a rule, it is still about 100,000 keys. Failures of keys that the filter mistakes stay suspects, which is the safe side.
+**What that left.** This moves the limit and does not remove it. With many rules or shards, or at a second such fault while the first still bears on a rule, it is still about 100,000 keys. Failures of keys that the filter mistakes stay suspects, which is the safe side.
 `GapScenariosTest.aDelayedGapWithAMillionKeysLeavesEveryOtherKeyExact` demands that none of 100 is mistaken, and is still expected to fail. The smaller cases pin their counts. `status` still lists the gap, which does still bear on the posted keys.
 
 Two delays with different keys need different verdicts for some key, so n keys take n bits at the least, and n has no limit. A reviewing model did not accept that as a limit, since the product can keep state on disk.
+
+## The end of it
+
+The filters are deleted, with their tests. They released failures that a retry which no lane had seen could have averted ([W9](W9-prompt-retry-is-blamed.md), [W10](W10-post-beside-a-cut-off-node.md)).
+A `delayed` gap [has no keys](../post-leases.md) again. So the doubt that this file began with is back, as a stated limit of posts without promises.

@@ -23,4 +23,6 @@ The same change stopped one zero byte in a refused line from putting every rule 
 
 **Cost.** A line whose keys were unreadable is a gap for its type even if it is mended at once.
 
-**Left.** On a secured node, a request that breaks off before its `Authorization` header has no valid token, and so makes no gap.
+**Limit.** On a secured node, a request that breaks off before its `Authorization` header has no valid token, and so makes no gap.
+
+It cannot be told from a stranger's, and a gap for it would let anyone who reaches the port blind every rule. Its client gets no 200, so nothing that was accepted is lost. The manual states this.

@@ -30,3 +30,5 @@ A node that has just started answers a post up to 3 s later than it did.
 
 **Wrong guess.** A test first asked lanes to wait for a node from its join. That would not have helped: the retry goes to another node before anyone hears of the 503. And a node that takes over 1.2 s to start would have counted as silent.
 The test was replaced.
+
+**Since then** a post is [dated from its last byte](../post-leases.md) again, unless the node stood still. Nobody waits for a handshake or a body.

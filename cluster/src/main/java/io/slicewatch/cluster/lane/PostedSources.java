@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * log, one for each idempotency key, and one for each numbering that a node lends.
  *
  * <p>They have no events of their own, and know their types only by name. One whose events the
- * cluster stamps is always retired: it is a receipt, and only {@link PostWatch} waits for it. One
+ * cluster stamps is always retired: it is a receipt, and only {@link PostWatermark} waits for it. One
  * with its own times stays open until it closes.
  */
 final class PostedSources {

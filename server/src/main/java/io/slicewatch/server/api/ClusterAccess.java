@@ -69,8 +69,8 @@ public final class ClusterAccess {
   }
 
   /**
-   * Waits until a node that has just started is ready, or should have been. No lane awaits retries
-   * of the posts that such a node turns away, so it keeps them, and their true times.
+   * Waits until a node that has just started is ready, or should have been. Turning a post away
+   * would be a gap, so such a node keeps its posts, and their true times.
    */
   public void awaitStart() {
     while (isStarting) {
