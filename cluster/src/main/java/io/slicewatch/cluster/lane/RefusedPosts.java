@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A refused post's events did happen, but the client may yet send them, mended. So the lane
  * holds their types' frontier for a moment. Events that come again in that time take the place of
  * the refused ones. The rest become a gap, with their keys where those could be read. They are
- * logged as refused and not as dropped, so that none counts twice if it comes later still.
+ * logged as refused and not as dropped, so that none counts twice if it comes later still. They
+ * race as drops do.
  *
  * <p>The log knows only the types that are waiting. After a failover those become a gap without
  * keys.
@@ -42,13 +43,21 @@ final class RefusedPosts {
   private final Draft draft;
   private final SourceGaps gaps;
   private final Intake intake;
+  private final Bridges bridges;
   private final RandomGenerator random;
   private final List<RefusedPost> waiting = new ArrayList<>();
 
-  RefusedPosts(Draft draft, SourceGaps gaps, Intake intake, RandomGenerator random, long nowNs) {
+  RefusedPosts(
+      Draft draft,
+      SourceGaps gaps,
+      Intake intake,
+      Bridges bridges,
+      RandomGenerator random,
+      long nowNs) {
     this.draft = draft;
     this.gaps = gaps;
     this.intake = intake;
+    this.bridges = bridges;
     this.random = random;
     draft
         .state()
@@ -104,8 +113,11 @@ final class RefusedPosts {
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
 
+  /** Until a bridge has had a post accepted, the paused one that it succeeds stands for it. */
   private @Nullable Source sourceOf(Post post) {
-    return draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
+    Post.Part first = post.parts().getFirst();
+    Source known = draft.state().find(PostedSources.info(first), 0);
+    return known != null || first.ownTimes() == null ? known : bridges.paused(first.source());
   }
 
   /**
@@ -255,7 +267,7 @@ final class RefusedPosts {
       String type = entry.getKey().type();
       Span span = entry.getValue();
       intake.noteUse(type, span.fromNs());
-      long placeNs = Math.max(span.timeNs(), draft.state().frontier().ofType(type) + 1);
+      long openNs = draft.state().frontier().ofType(type) + 1;
       int schema = schemas.indexOf(span.schema());
       byte[] keys = requireNonNull(entry.getKey().keys()).array();
       for (int i = 0; i < span.count(); i++) {
@@ -264,7 +276,8 @@ final class RefusedPosts {
             new RefusedEvent(
                 sequence++,
                 true,
-                placeNs,
+                span.fromNs() >= openNs,
+                Math.max(span.timeNs(), openNs),
                 span.timeNs(),
                 span.earlyNs(),
                 span.lateNs(),

@@ -4,7 +4,6 @@ import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +41,6 @@ public final class History {
   private long guessNs;
   private long regainedAtNs;
   private final BitSet givenUp = new BitSet();
-  private final Set<String> suspended = new HashSet<>();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
@@ -104,14 +102,6 @@ public final class History {
 
   void noteGivenUp(Emission emission) {
     givenUp.set(emission.serial());
-  }
-
-  public boolean wasSuspended(String client) {
-    return suspended.contains(client);
-  }
-
-  public void noteSuspended(String client) {
-    suspended.add(client);
   }
 
   public boolean hadWrongNodeClocks() {
