@@ -534,6 +534,7 @@ public final class PostDesk implements Actor {
             .mapToLong(post -> post.earliestNs)
             .reduce(doneNs, Math::min);
     boolean takesPosts = postLanes().stream().anyMatch(each -> each.id() == lane);
-    return new Report(services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unloggedByLane.get(lane));
+    return new Report(
+        services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unloggedByLane.get(lane));
   }
 }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * log, one for each idempotency key, and one for each numbering that a node lends.
  *
  * <p>They have no events of their own, and know their types only by name. One whose events the
- * cluster stamps is always retired: it is a receipt, and only {@link PostWatermark} waits for it. One
- * with its own times stays open until it closes.
+ * cluster stamps is always retired: it is a receipt, and only {@link PostWatermark} waits for it.
+ * One with its own times stays open until it closes.
  */
 final class PostedSources {
   /** A source gathers the types of all its posts, but no undeclared names past this many. */

@@ -38,8 +38,8 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     DROPPED("dropped an event, or had it refused"),
 
     /**
-     * Accepted events in the gap may have happened at any earlier moment of it, or be repeats. So no
-     * order is certain, even where the types only read.
+     * Accepted events in the gap may have happened at any earlier moment of it, or be repeats. So
+     * no order is certain, even where the types only read.
      */
     DELAYED("posted events without times while the cluster could not take them promptly"),
     CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),

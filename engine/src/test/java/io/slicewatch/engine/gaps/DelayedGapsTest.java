@@ -39,7 +39,8 @@ class DelayedGapsTest extends Scenarios {
       trace.notice(new Stretch(at(from), piece, at(from + 21)));
     }
     seconds.forEach(second -> trace.event(second, "charge", Map.of("id", "retried")));
-    List.of(500, 501, 502).forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
+    List.of(500, 501, 502)
+        .forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
 
     assertThat(verdicts("few")).contains("retried " + seconds.getLast() + " inconclusive");
     assertThat(run())
