@@ -32,8 +32,8 @@ class DelayedGapsTest extends Scenarios {
   @ParameterizedTest
   @MethodSource("repeats")
   void aPossibleRepeatMakesNoViolation(String limit, List<Integer> seconds) {
-    String rule = "event charge(id: key) rule few per id { expect charge %s }";
-    program = Program.of(RuleSet.compile(rule.formatted(limit)));
+    String rule = "event charge(id: key) rule few per id { expect charge %s }".formatted(limit);
+    program = Program.of(RuleSet.compile(rule));
     for (int from : List.of(20, 40)) {
       Gap piece = new Gap(from, "http", List.of("charge"), at(from), Gap.Reason.DELAYED);
       trace.notice(new Stretch(at(from), piece, at(from + 21)));
