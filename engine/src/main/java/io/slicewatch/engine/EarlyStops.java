@@ -65,7 +65,8 @@ public final class EarlyStops implements VerdictSink {
             "failures may be missing",
             List.of(),
             ("this rule was removed at %s, when it had more work than the cluster could do. It was stopped"
-          + " at once, so failures from %s on may have no verdict.").formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
+                    + " at once, so failures from %s on may have no verdict.")
+                .formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
             List.of(gap)));
   }
 
