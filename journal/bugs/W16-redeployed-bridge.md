@@ -17,5 +17,8 @@ The Python and Node emitters cannot give their own times, so they are never brid
 becomes a gap. Each also has a true violation. `PostedBridgesTest` has overtaken posts and a failover, `ProcessTest.aBridgePausesAtExitUnlessItWasClosed` the
 exit hook, and `OwnTimesOverHttpTest` the parameter.
 
+Once, on three real nodes, two Java bridges relayed 70,000 orders and their shipments, at 1,000 of each a second. The second was ended four times, by SIGTERM and SIGKILL in turn,
+and was down for 5 s or more each time. One node was killed and another paused meanwhile. The verdicts were exactly the 70 planted violations.
+
 **Cost.** A bridge that exits for good without `close()` holds its rules for the source wait, and is then a gap until it is retired. Bridges use only the lanes that
-the cluster began with, and are not moved. A bridge that is built with an older library, or whose spool an older one adopts, still closes.
+the cluster began with, and are not moved. A bridge that is built with an older library still closes.
