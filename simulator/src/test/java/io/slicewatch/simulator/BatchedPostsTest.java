@@ -173,6 +173,18 @@ class BatchedPostsTest extends ClusterScenario {
   }
 
   @Test
+  void aFailoverWithdrawsNothingFromBeforeWhatSendersHeld() {
+    int primary = cluster.map().lanes().getFirst().primary().node();
+    post(primary, at(0, "auth", "hold", "planted", new Posted(RULES)).unnumbered());
+    run(9000);
+    world.host(primary).kill();
+    run(30_000);
+
+    assertThat(keysOf(Verdict::isViolation)).containsExactly("planted");
+    assertThat(keysOf(verdict -> verdict.withdraws() != null)).isEmpty();
+  }
+
+  @Test
   void rulesOfOtherTypesDoNotWait() {
     connect("sensor", "alarm").emit("alarm", Map.of("id", "a"));
     run(3000);

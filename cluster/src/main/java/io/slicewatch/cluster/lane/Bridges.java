@@ -71,15 +71,30 @@ final class Bridges {
     Note.Phase phase = predecessor.ref() < 0 ? Note.Phase.RETIRED : Note.Phase.CLOSED;
     boolean isNew = successor.nextSequence == successor.firstSequence && !successor.hasOpenGap();
     if (isNew) {
-      successor.promiseNs = Math.min(successor.promiseNs, predecessor.promiseNs);
+      long ownNs = successor.promiseNs == 0 ? Long.MAX_VALUE : successor.promiseNs;
+      successor.promiseNs = Math.min(ownNs, predecessor.promiseNs);
       gaps.noteArrears(successor);
     }
+    passOnSilence(predecessor, successor);
     if (isNew || !predecessor.hasOpenGap()) {
       gaps.handOver(predecessor, successor, phase);
     } else {
       // What the successor has had refused was not put down to this gap, which may have held it.
       gaps.closeUnknown(predecessor, phase);
     }
+  }
+
+  /**
+   * A successor is waited for afresh only if its predecessor got on. Otherwise a bridge that
+   * crashes at each start would stop its rules for ever, with no gap.
+   */
+  private void passOnSilence(Source predecessor, Source successor) {
+    successor.inheritedPromiseNs = Math.max(predecessor.promiseNs, draft.state().floorNs(predecessor));
+    if (predecessor.promiseNs <= predecessor.inheritedPromiseNs
+        && successor.promiseNs <= successor.inheritedPromiseNs) {
+      successor.heardAtNs = predecessor.inheritedAtNs;
+    }
+    successor.inheritedAtNs = successor.heardAtNs;
   }
 
   /**

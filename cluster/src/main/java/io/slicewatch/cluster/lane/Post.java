@@ -255,10 +255,10 @@ public record Post(
     return batching == null ? 0 : batching.maxDelayNs + 2 * batching.errorNs;
   }
 
-  /** {@link #reachNs} for each declared type. It is empty for a post that has no arrival. */
+  /** {@link #reachNs} for each type. It is empty for a post that has no arrival. */
   Map<String, Long> delayNsByType() {
     return schemas.stream()
-        .filter(schema -> arrival != null && !schema.fields().isEmpty())
+        .filter(_ -> arrival != null)
         .collect(toMap(EventSchema::name, _ -> reachNs(), Math::max, TreeMap::new));
   }
 

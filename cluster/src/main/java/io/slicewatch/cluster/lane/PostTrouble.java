@@ -33,16 +33,14 @@ final class PostTrouble {
   private final Draft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
-  private final SenderDelays delays;
   private long lastPostNs;
 
   PostTrouble(
-      ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types, SenderDelays delays) {
+      ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;
     this.types = types;
-    this.delays = delays;
   }
 
   /** Posts were kept out, perhaps long ago. */
@@ -166,7 +164,7 @@ final class PostTrouble {
     // A causal tag can place an event this far after its arrival.
     long endNs = untilNs + Protocol.MAX_AHEAD_NS;
     all.stream()
-        .collect(groupingBy(type -> continues ? 0 : delays.delayNs(type), TreeMap::new, toList()))
+        .collect(groupingBy(type -> continues ? 0 : types.delayNs(type), TreeMap::new, toList()))
         .forEach((delayNs, alike) ->
             gaps.stretch(Posts.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
     if (untilNs >= logged.untilNs()) {

@@ -46,11 +46,24 @@ final class PostedTypes {
         > draft.state().frontier().ofType(type);
   }
 
-  /** The latest watermark of posts that the logged frontier proves. */
+  /**
+   * The latest watermark of posts that the logged frontier proves. {@link SenderDelays} may have
+   * held every type behind that.
+   */
   long frontierNs() {
     List<String> all = all();
     List<String> awaited = all.stream().filter(type -> !isNew(type)).toList();
     LaneFrontier frontier = draft.state().frontier();
-    return awaited.isEmpty() ? frontier.ofAll(all) : frontier.ofAny(awaited);
+    long leastNs =
+        all.stream()
+            .mapToLong(type -> frontier.ofType(type) + delayNs(type))
+            .reduce(frontier.commonNs(), Math::min);
+    return awaited.isEmpty() ? leastNs : Math.max(leastNs, frontier.ofAny(awaited));
+  }
+
+  /** How long before its post's arrival an event of this type may have happened. */
+  long delayNs(String type) {
+    Note.SenderDelay last = draft.state().senderDelays().get(type);
+    return last == null ? 0 : last.delayNs();
   }
 }

@@ -25,7 +25,7 @@ final class Posts {
   static final String HOST = "http";
 
   /** Undeclared names are awaited, in case a rule comes to use them, up to this many types. */
-  private static final int MAX_AWAITED_NAMES = 256;
+  static final int MAX_AWAITED_NAMES = 256;
 
   /** An answer waits out the nodes' clock errors, up to this much of each. */
   private static final long MAX_AWAITED_ERROR_NS = 100_000_000;

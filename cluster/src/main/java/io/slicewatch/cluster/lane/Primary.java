@@ -130,8 +130,8 @@ final class Primary implements ClientListener {
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
     postedTypes = new PostedTypes(clock, draft);
-    senderDelays = new SenderDelays(clock, draft, postedTypes);
-    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes, senderDelays);
+    senderDelays = new SenderDelays(clock, draft, postedTypes, () -> services.programs().latest(this.map).latest());
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {
       postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
@@ -428,6 +428,7 @@ final class Primary implements ClientListener {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));
         bridges.rulesChanged();
+        senderDelays.rulesChanged();
       }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = senderDelays.hold(postWatermark.hold(newcomers.hold(map, next)));

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.cluster.map.PastTypes;
+import java.util.function.Supplier;
 import io.slicewatch.cluster.clock.ClusterClock;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,33 +25,50 @@ final class SenderDelays {
   private final ClusterClock clock;
   private final Draft draft;
   private final PostedTypes types;
+  private final Supplier<RuleSet> rules;
 
-  SenderDelays(ClusterClock clock, Draft draft, PostedTypes types) {
+  SenderDelays(ClusterClock clock, Draft draft, PostedTypes types, Supplier<RuleSet> rules) {
     this.clock = clock;
     this.draft = draft;
     this.types = types;
+    this.rules = rules;
   }
 
   /** Takes a post's {@link Post#delayNsByType}. */
   void stated(Map<String, Long> delayNsByType) {
     delayNsByType.forEach((type, delayNs) -> {
       Note.SenderDelay last = draft.state().senderDelays().get(type);
-      if (last == null ? delayNs > 0 : replaces(delayNs, last)) {
+      if (last == null ? delayNs > 0 && hasRoomFor(type) : replaces(delayNs, last)) {
         draft.note(new Note.SenderDelay(type, delayNs, clock.nowNs()));
         types.add(List.of(type));
       }
     });
   }
 
+  /** Gives each declared type the delay that was stated for its spelling while it was not. */
+  void rulesChanged() {
+    if (draft.state().senderDelays().isEmpty()) {
+      return;
+    }
+    for (EventDeclaration event : rules.get().declarations().values()) {
+      String spelling = event.spelling();
+      long delayNs = Math.max(types.delayNs(spelling), types.delayNs(PastTypes.hashed(spelling)));
+      if (delayNs > 0 && !draft.state().postedNs().containsKey(event.name())) {
+        stated(Map.of(event.name(), delayNs));
+      }
+    }
+  }
+
+  private boolean hasRoomFor(String type) {
+    Map<String, Long> postedNs = draft.state().postedNs();
+    return postedNs.size() < Posts.MAX_AWAITED_NAMES
+        || postedNs.containsKey(type)
+        || rules.get().events().containsKey(type);
+  }
+
   private boolean replaces(long delayNs, Note.SenderDelay last) {
     long lastsNs = NOTED_EVERY_NS + (delayNs < last.delayNs() ? OUTLASTS_SHORTER_NS : 0);
     return delayNs > last.delayNs() || clock.nowNs() - last.atNs() > lastsNs;
-  }
-
-  /** How long before its post's arrival an event of this type may have happened. */
-  long delayNs(String type) {
-    Note.SenderDelay last = draft.state().senderDelays().get(type);
-    return last == null ? 0 : last.delayNs();
   }
 
   /** Takes a frontier up to which all posts have arrived, and holds each type its delay behind. */
@@ -56,7 +77,7 @@ final class SenderDelays {
       return next;
     }
     Map<String, Long> limits = new HashMap<>();
-    types.all().forEach(type -> limits.put(type, next.ofType(type) - delayNs(type)));
+    types.all().forEach(type -> limits.put(type, next.ofType(type) - types.delayNs(type)));
     return next.holding(limits, draft.state().frontier());
   }
 }

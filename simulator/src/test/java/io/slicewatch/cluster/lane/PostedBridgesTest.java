@@ -75,6 +75,23 @@ class PostedBridgesTest {
     assertThat(((GapNotice.Stretch) rig.notices.get(1)).gap().fromNs()).isLessThan(pausedNs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBridgeThatKeepsRestartingWithoutGettingOnCountsAsSilent(boolean isClockBehind) {
+    long stuckNs = rig.nowNs();
+    for (int start = 0; start < 30; start++) {
+      Bridge restarted = new Bridge(10 + start);
+      restarted.promise(isClockBehind ? rig.nowNs() - HOUR_NS : stuckNs);
+      restarted.pause();
+      rig.run(2600);
+      assertThat(lagMs()).isLessThan(start < 12 ? 35_000 : 1000);
+    }
+    assertThat(rig.transcript).containsExactly("Opened");
+
+    second.keepUp(5000, 1000 * MS);
+    assertThat(rig.transcript).containsExactly("Opened", "Ended");
+  }
+
   @Test
   void aPausedBridgeCanBeRetired() {
     first.promise(rig.nowNs());

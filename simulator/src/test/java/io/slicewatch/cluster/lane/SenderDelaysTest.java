@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.PastTypes;
+import java.util.Set;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +24,17 @@ class SenderDelaysTest {
     assertThat(lagMs()).isBetween(10_000L, 11_000L);
     state(2000);
     assertThat(lagMs()).isBetween(2000L, 3000L);
+  }
+
+  @Test
+  void aDelayThatWasStatedBeforeItsTypeWasDeclaredHoldsUnderAnySpelling() {
+    long delayNs = 10_000 * MS;
+    rig.tell(new Post.ExpectDelays(Map.of("hold", delayNs, PastTypes.hashed("pay.done"), delayNs)));
+    String text = "event hold(id: key) event paid from \"pay.done\"(id: key) event other(id: key)";
+    rig.decide(new Change(1, Map.of("all", text), false, Change.UNDECIDED, Set.of(), false));
+    rig.run(5000);
+
+    assertThat(rig.frontier.lagging()).containsKeys("hold", "paid").doesNotContainKey("other");
   }
 
   private void state(long delayMs) {
