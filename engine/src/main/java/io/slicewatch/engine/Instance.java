@@ -34,7 +34,7 @@ public record Instance(
    * @param enteredFrom the state before that step
    * @param changedTrigger of the last step since then that only set variables
    * @param enteredErrorNs how far the time of the last step with an arrow may be off
-   * @param worstErrorNs the same for the worst of the three
+   * @param worstErrorNs the same for the worst of the three, and of those whose times it may hold
    */
   public record Story(
       long openedNs,

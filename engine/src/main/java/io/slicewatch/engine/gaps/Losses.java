@@ -67,6 +67,10 @@ final class Losses {
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
     boolean hasRival = edges.hasRival(event.binding(), event);
     edges.inAnyOrder(doubt, event, hasRival, () -> take(doubt, step, event, drop));
+    if (racesInChild(doubt.binding, event)) {
+      doubt.blur(doubt.binding.mask(), null);
+      doubt.blame(drop);
+    }
     doubt.allowForGapsAround(cases.timeline, event);
     allowForLateEventsAround(doubt, event);
     Cause coming = edges.startWithin(event.timeNs(), event.latestNs());
@@ -75,6 +79,14 @@ final class Losses {
       doubt.straying = doubt.straying.raced();
     }
     keep(doubt, event);
+  }
+
+  /**
+   * Whether a parent's event meets a race in a child's slice. The parent's case knows nothing of
+   * that, so the child must not take after it.
+   */
+  private boolean racesInChild(Binding child, Occasion.Event event) {
+    return !cases.shape().isFlat() && child.mask() != event.route().mask() && edges.hasRaced(child, event);
   }
 
   private void take(Case doubt, Step step, Occasion.Event event, Stretch drop) {
@@ -183,6 +195,13 @@ final class Losses {
     }
     ScratchMap<Case> touched =
         cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
+    if (!cases.shape().isFlat() && !cases.shape().isFull(event.route().trigger())) {
+      edges.races().forEachContaining(binding, child -> {
+        if (!touched.has(child) && racesInChild(child, event)) {
+          touched.put(child, cases.peek(child, event.timeNs(), event.errorNs()));
+        }
+      });
+    }
     if (pins) {
       touched.put(binding, cases.pin(binding, event.timeNs()));
     }

@@ -169,10 +169,6 @@ final class Commutation {
     return computingObservers.get(trigger);
   }
 
-  boolean hasObserversThatCompute() {
-    return !computingObservers.isEmpty();
-  }
-
   /** Whether a trigger's orders may go untried, as an observer or a sum, though it can overflow. */
   boolean mayFreezeUntried(int trigger) {
     return computingObservers.get(trigger) || computingSums.get(trigger);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.races.Orders.Outcome;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
- * order must fail in every scenario that it could have met.
+ * order must fail in every scenario that it could have met. One with arithmetic may overflow in any of those, and so freeze the instance.
  *
  * <p>First it is held against all that the replay went through while it may have happened, which is
  * cheap however many writers there were. That includes scenarios which tags rule out, so if one
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  */
 final class Observers {
   /** An observer, and how many writers are before it in the trace. */
-  private record Placed(SliceEvent event, int writersBefore) {}
+  private record Placed(SliceEvent event, int writersBefore, boolean fails, boolean computes) {}
 
   /**
    * The replay after one of its moves.
@@ -31,10 +32,13 @@ final class Observers {
   private record Point(
       int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {}
 
+  /** An observer among the writers from a point on, and the scenarios that it may have met. */
+  private record Race(Point start, List<SliceEvent> events, List<Scenario> met, boolean isReplayed) {}
+
   private final ScenarioSteps steps;
   private final Orders orders;
   private final Writers writers;
-  private final List<Placed> failing = new ArrayList<>();
+  private final List<Placed> judged = new ArrayList<>();
   private final List<Point> points = new ArrayList<>();
 
   /** For each writer that was taken alone, the scenarios before it, and for any other none. */
@@ -46,7 +50,7 @@ final class Observers {
   private long neededNs = Long.MIN_VALUE;
   private long laterFloorNs = Long.MAX_VALUE;
 
-  /** Finds the observers that fail in the trace's order, among all the events after a scenario. */
+  /** Finds the observers that fail in the trace's order or may overflow, among all the events after a scenario. */
   Observers(
       ScenarioSteps steps,
       Orders orders,
@@ -62,13 +66,16 @@ final class Observers {
     for (int i = 0; i - writersBefore < events.size() - writers.events.size(); i++) {
       SliceEvent event = events.get(i);
       Scenario after = steps.asRows(steps.reachAsRows(trace, event.timeNs()), event);
+      // What the trace freezes, the rows do.
+      boolean computes = steps.commutation.computes(event.trigger()) && after.stateMet() != Glimpse.FROZEN;
+      boolean matters = computes || after.hasFailed();
       trace = after.withoutFailures();
       if (!steps.isObserver(event)) {
         writersBefore++;
-      } else if (event.timeNs() <= stretch.untilNs() && after.hasFailed()) {
-        failing.add(new Placed(event, writersBefore));
+      } else if (event.timeNs() <= stretch.untilNs() && matters) {
+        judged.add(new Placed(event, writersBefore, after.hasFailed(), computes));
         neededNs = Math.max(neededNs, event.span().lastNs());
-      } else if (after.hasFailed() || event.timeNs() > stretch.horizonNs()) {
+      } else if (matters || event.timeNs() > stretch.horizonNs()) {
         laterFloorNs = Math.min(laterFloorNs, event.span().firstNs());
       }
     }
@@ -86,7 +93,7 @@ final class Observers {
 
   /** Notes where the replay starts, and then each point that it reaches. */
   void passed(int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {
-    if (!failing.isEmpty()) {
+    if (!judged.isEmpty()) {
       afterDue.set(taken, !points.isEmpty() && points.getLast().taken == taken);
       boolean isAlone = taken == metByWriter.size() + 1;
       while (metByWriter.size() < taken) {
@@ -100,23 +107,31 @@ final class Observers {
    * Reports the failures that are suspects, and the times of those that cannot be judged yet.
    *
    * @param meetingOthers is given those of the rest that {@link SliceReplay#meetingOthers} lists
+   * @param overflowing is given the times of the events that overflow in some order
    * @param playedNs every move before this true time has been made
    */
   void judge(
       long playedNs,
       Consumer<SliceEvent> suspects,
       Consumer<SliceEvent> meetingOthers,
+      LongConsumer overflowing,
       LongConsumer undecided) {
     int place = 0;
-    for (Placed observer : failing) {
+    for (Placed observer : judged) {
       while (place + 1 < points.size() && points.get(place + 1).taken <= observer.writersBefore) {
         place++;
       }
       if (observer.event.span().lastNs() >= playedNs) {
         undecided.accept(observer.event.timeNs());
-      } else if (!alwaysFails(observer, place)) {
+        continue;
+      }
+      Race race = raceOf(observer, place);
+      if (observer.computes && orders.mayOverflow(race.met, observer.event)) {
+        overflowing.accept(observer.event.timeNs());
+      }
+      if (observer.fails && !alwaysFails(observer, race)) {
         suspects.accept(observer.event);
-      } else {
+      } else if (observer.fails) {
         Point before = points.get(lastBefore(observer.event, place));
         if (before.after.offersOthers(
             before.trace, steps.metBy(observer.event), observer.event.span())) {
@@ -135,8 +150,8 @@ final class Observers {
     return last;
   }
 
-  /** Judges an observer, given the last point that has taken no writer which is after it. */
-  private boolean alwaysFails(Placed observer, int place) {
+  /** Takes an observer, and the last point that has taken no writer which is after it. */
+  private Race raceOf(Placed observer, int place) {
     SliceEvent event = observer.event;
     int base = lastBefore(event, place);
     Point start = points.get(base);
@@ -167,8 +182,12 @@ final class Observers {
         IntStream.range(firstRival, rivalsEnd)
             .noneMatch(i ->
                 writers.events.get(i).isLost() && writers.floorNs(i + 1) < event.span().lastNs());
-    return (isReplayed && orders.alwaysFails(between(base, firstRival, rivalsEnd), event))
-        || failsInEveryOrder(start.after, race, observer.writersBefore - start.taken);
+    return new Race(start, race, between(base, firstRival, rivalsEnd), isReplayed);
+  }
+
+  private boolean alwaysFails(Placed observer, Race race) {
+    return (race.isReplayed && orders.alwaysFails(race.met, observer.event))
+        || failsInEveryOrder(race.start.after, race.events, observer.writersBefore - race.start.taken);
   }
 
   /** A sum that an observer commutes with stays where the trace has it: see {@link Margins}. */

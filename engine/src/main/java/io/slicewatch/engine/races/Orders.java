@@ -140,6 +140,12 @@ final class Orders {
         && stepsLeft >= 0;
   }
 
+  /** Whether an event overflows in one of some scenarios, at any moment at which it may come. */
+  boolean mayOverflow(List<Scenario> scenarios, SliceEvent event) {
+    stepsLeft = MANY_STEPS;
+    return steps.overflowsInAny(event, meeting(scenarios, event, event.span().lastNs()));
+  }
+
   /**
    * Collects what an event that comes by a time makes of some scenarios, and tells whether it
    * failed in all.

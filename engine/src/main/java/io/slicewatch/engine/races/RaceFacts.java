@@ -3,6 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.VerdictId;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,13 @@ public final class RaceFacts {
   /** Returns false only if the whole binding with this hash is in no race. */
   public boolean mayConcern(int keysHash) {
     return races != null && races.picked.mayConcern(races.rule().fullMask(), keysHash);
+  }
+
+  /** Visits at least the bindings that contain a parent's event, and that are in a race. */
+  public void forEachContaining(Binding event, Consumer<Binding> visitor) {
+    if (races != null) {
+      races.picked.forEachContaining(event, visitor);
+    }
   }
 
   /** Whether an event that can change a binding may have come on the other side of this one. */

@@ -348,17 +348,9 @@ final class RaceSearch {
         && (races.timersStartTimers() || block.earliestNs(event) <= due.lastNs());
   }
 
-  /** Whether an event may start a deadline that counts from a badly timed event's stored time. */
-  boolean mayMeetBadTimes(RuleRaces races) {
-    StoredTimes stored = races.storedTimes();
-    return stored.decidesDeadlines
-        && (stored.hasAny() || ErrorGrade.errorNs(grade()) > StoredTimes.USUAL_ERROR_NS);
-  }
-
   /**
    * Picks the bindings in doubt that are due or that the stretch has events for, and those whose
-   * events are {@linkplain Commutation#isSteeredByTime steered by time} or {@linkplain
-   * ScenarioSteps#freezes overflow}.
+   * events are {@linkplain Commutation#isSteeredByTime steered by time} or may widen a deadline.
    *
    * @param doubting the rules that may have any
    */
@@ -382,8 +374,7 @@ final class RaceSearch {
   private void searchRaced(RuleRaces races, Route route, int link) {
     boolean isWhole = route.mask() == races.rule().fullMask();
     if (races.commutation().isSteeredByTime(route.trigger())
-        || mayMeetBadTimes(races)
-        || freezes(races, route, chains.event(link))) {
+        || mayWidenDeadline(races, route, chains.event(link))) {
       pick(races, Binding.of(route, block, chains.event(link)), Kin.ALL);
     } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.links.hashes[link])) {
       Binding binding = Binding.of(route, block, chains.event(link));
@@ -396,9 +387,10 @@ final class RaceSearch {
     }
   }
 
-  private boolean freezes(RuleRaces races, Route route, int event) {
-    return races.commutation().computes(route.trigger())
-        && races.steps().freezes(SliceEvent.of(route, sources, block, event));
+  private boolean mayWidenDeadline(RuleRaces races, Route route, int event) {
+    int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
+    int worstNs = Math.max(mostErrorNs, races.storedErrorNs);
+    return races.storedTimes().mayWidenDeadline(route.trigger(), errorNs, worstNs);
   }
 
   /** Picks a binding, and some of those that contain it. */

@@ -16,7 +16,6 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
-import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
@@ -167,14 +166,14 @@ public final class Races implements Lookahead, VerdictSink {
       races.forgetStretch();
       races.horizonNs = horizonNs;
       races.mayMeetGaps = mayMeetGaps(rule);
+      races.storedErrorNs = worstErrorNs(races.storedTimes().oldestNs(cutNs));
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(
           rule,
           races.raced.size() > 0
               || races.commutation().isSteeredByTime()
-              || races.commutation().hasObserversThatCompute()
-              || search.mayMeetBadTimes(races));
+              || races.storedTimes().decidesDeadlines());
     }
     search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
     search.searchEvents(overlaps, kinds, shortestTimerNs);
@@ -201,13 +200,19 @@ public final class Races implements Lookahead, VerdictSink {
         .mapToObj(this::ofRule)
         .filter(races -> races.picked.size() > 0 || races.raced.size() > 0)
         .forEach(races -> engine.gaps().mayDiffer(races.rule(), stretch.untilNs()));
-    if (ErrorGrade.errorNs(grade) > StoredTimes.USUAL_ERROR_NS) {
-      EventBlock around = slices.chains.block();
+    EventBlock around = slices.chains.block();
+    int errorNs = ErrorGrade.errorNs(grade);
+    if (errorNs > StoredTimes.USUAL_ERROR_NS) {
       // Late news in this very stretch must know of them.
       forEachStep(around, rules, stretch, (route, event) -> noteOverhang(route, around, event));
+    }
+    BitSet noting = new BitSet();
+    rules.stream().filter(rule -> ofRule(rule).storedTimes().notes(errorNs)).forEach(noting::set);
+    if (!noting.isEmpty()) {
+      keeping.or(noting);
       ObjIntConsumer<Route> note =
-          (route, event) -> noteStoredTime(route, around, event, stretch.cutNs());
-      whenApplied = () -> forEachStep(around, rules, stretch, note);
+          (route, event) -> ofRule(route.rule().index()).storedTimes().note(route, around, event, stretch.cutNs());
+      whenApplied = () -> forEachStep(around, noting, stretch, note);
     }
   }
 
@@ -319,13 +324,6 @@ public final class Races implements Lookahead, VerdictSink {
   private void noteOverhang(Route route, EventBlock block, int event) {
     long timeNs = block.timeNs(event);
     engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
-  }
-
-  private void noteStoredTime(Route route, EventBlock block, int event, long cutNs) {
-    StoredTimes stored = ofRule(route.rule().index()).storedTimes();
-    if (stored.isNeeded()) {
-      stored.note(route, block, event, cutNs);
-    }
   }
 
   private void forEachStep(
@@ -557,9 +555,7 @@ public final class Races implements Lookahead, VerdictSink {
   public void relieve(MemoryBudget budget) {
     boolean isShort = budget.isNearlyFull();
     for (int rule = keeping.nextSetBit(0); rule >= 0; rule = keeping.nextSetBit(rule + 1)) {
-      SpillingMap raced = ofRule(rule).raced;
-      raced.relieve(isShort, budget.minFrozenBatch());
-      keeping.set(rule, raced.size() > 0);
+      keeping.set(rule, ofRule(rule).relieve(isShort, budget.minFrozenBatch()));
     }
   }
 

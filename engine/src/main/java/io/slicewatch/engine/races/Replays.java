@@ -36,6 +36,7 @@ final class Replays {
       List<Matched> matched,
       List<Step> meetingOthers,
       List<Long> settlementsNs,
+      long frozenNs,
       long undecidedNs) {}
 
   /** The events of bindings that have none of their own, and their results by how they start. */
@@ -203,6 +204,7 @@ final class Replays {
         replay.matched,
         replay.meetingOthers,
         replay.settlementsNs,
+        replay.frozenNs,
         replay.undecidedNs());
   }
 
@@ -224,6 +226,10 @@ final class Replays {
       engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs() - timeNs);
     }
     result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
+    if (result.frozenNs != Long.MAX_VALUE && !races.mayBeFrozen(binding, result.frozenNs)) {
+      byte[] since = ByteBuffer.allocate(Long.BYTES).putLong(result.frozenNs).array();
+      races.frozen.put(binding, since, Long.MAX_VALUE);
+    }
     races.settlements.put(binding, result.settlementsNs);
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
   }

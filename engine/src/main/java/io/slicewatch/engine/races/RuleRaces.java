@@ -50,12 +50,18 @@ final class RuleRaces {
 
   long horizonNs;
 
+  /** No time that was stored before this stretch, and still counts, has a worse error. */
+  int storedErrorNs;
+
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
    */
   final BindingMap heldBack;
 
-  private final BindingMap badTimes;
+  /** The bindings that another order has frozen, each with the time of the event that did. */
+  final BindingMap frozen;
+
+  private final SpillingMap timeErrors;
   private final Glimpse scratch;
   private StoredTimes storedTimes;
   private ScenarioSteps steps;
@@ -72,11 +78,12 @@ final class RuleRaces {
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
     this.raced = new SpillingMap(room, engine.program(), parts, slabs, pages);
-    this.badTimes = new BindingMap(room, engine.program(), new int[0]);
-    this.storedTimes = new StoredTimes(rule, badTimes);
+    this.frozen = new BindingMap(room, engine.program(), new int[0]);
+    this.timeErrors = new SpillingMap(room, engine.program(), new int[0], slabs, pages);
+    this.storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
-    this.picked = new BindingMap(room, engine.program(), new int[0]);
+    this.picked = new BindingMap(room, engine.program(), rule.levels().length > 1 ? parts : new int[0]);
     this.replayed = new BindingMap(room, engine.program(), new int[0]);
     this.failures = new ReplayedFailures(new BindingMap(room, engine.program(), new int[0]));
     this.settlements = new Settlements(new BindingMap(room, engine.program(), new int[0]));
@@ -87,7 +94,7 @@ final class RuleRaces {
     if (!rule.equals(steps.rule)) {
       steps = new ScenarioSteps(rule, scratch);
       deadlineFloor = new DeadlineFloor(steps);
-      storedTimes = new StoredTimes(rule, badTimes);
+      storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
       measure();
     }
   }
@@ -167,6 +174,15 @@ final class RuleRaces {
             .anyMatch(level -> (level & ~binding.mask()) == 0 && raced.has(binding.project(level)));
   }
 
+  /** Whether another order has frozen a binding, or one of its parents, by a time. */
+  boolean mayBeFrozen(Binding binding, long timeNs) {
+    return frozen.size() > 0
+        && Arrays.stream(rule().levels())
+            .filter(level -> (level & ~binding.mask()) == 0)
+            .mapToObj(level -> frozen.get(binding.project(level)))
+            .anyMatch(since -> since != null && ByteBuffer.wrap(since).getLong() <= timeNs);
+  }
+
   /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
   RacedBinding start(Engine engine, Binding binding) {
     RacedBinding own = find(binding);
@@ -231,29 +247,26 @@ final class RuleRaces {
     return false;
   }
 
-  /** What a snapshot carries after {@link #raced}. The order is part of the stored format. */
-  private List<BindingMap> maps() {
-    return List.of(crossings, heldBack, badTimes);
-  }
-
+  /** The maps' numbers are part of the stored format. */
   void save(SavedEntries saved, Predicate<Binding> isWanted) {
     saved.add(rule().index(), 0, raced, isWanted);
-    for (int map = 0; map < maps().size(); map++) {
-      saved.add(rule().index(), map + 1, maps().get(map), isWanted);
-    }
+    saved.add(rule().index(), 1, crossings, isWanted);
+    saved.add(rule().index(), 2, heldBack, isWanted);
+    saved.add(rule().index(), 3, timeErrors, isWanted);
+    saved.add(rule().index(), 4, frozen, isWanted);
   }
 
   /**
    * Takes in a piece of one map. Each shard of a key that was cut has held back its own readers.
    */
   void readEntries(ByteReader in, Predicate<Binding> isWanted) {
-    int map = in.readCount() - 1;
-    if (map < 0) {
-      raced.read(in, isWanted);
-    } else if (maps().get(map).equals(heldBack)) {
-      SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
-    } else {
-      SavedEntries.read(in, maps().get(map), isWanted);
+    switch (in.readCount()) {
+      case 0 -> raced.read(in, isWanted);
+      case 1 -> SavedEntries.read(in, crossings, isWanted);
+      case 2 -> SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
+      case 3 -> timeErrors.read(in, isWanted);
+      case 4 -> SavedEntries.read(in, frozen, isWanted);
+      default -> throw new IllegalArgumentException("a snapshot has races of an unknown kind");
     }
   }
 
@@ -280,7 +293,7 @@ final class RuleRaces {
         isWanted,
         (binding, value, dueNs) -> crossings.put(binding, FirstFormat.crossing(value), dueNs));
     readFirstFormat(in, isWanted, heldBack::put);
-    readFirstFormat(in, isWanted, badTimes::put);
+    readFirstFormat(in, isWanted, timeErrors::put);
   }
 
   private static void readFirstFormat(
@@ -296,13 +309,21 @@ final class RuleRaces {
   }
 
   boolean isEmpty() {
-    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() == 0
+    return raced.size() + crossings.size() + heldBack.size() + timeErrors.size() + frozen.size() == 0
         && failures.isEmpty();
+  }
+
+  /** See {@link SpillingMap#relieve}. It tells whether anything is kept that can go to disk. */
+  boolean relieve(boolean isShort, int minBatch) {
+    raced.relieve(isShort, minBatch);
+    timeErrors.relieve(isShort, minBatch);
+    return raced.size() + timeErrors.size() > 0;
   }
 
   void clear() {
     raced.clear();
-    maps().forEach(BindingMap::clear);
+    timeErrors.clear();
+    List.of(crossings, heldBack, frozen).forEach(BindingMap::clear);
     forgetStretch();
     failures.clear();
   }

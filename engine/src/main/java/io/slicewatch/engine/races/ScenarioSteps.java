@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,17 +84,16 @@ final class ScenarioSteps {
 
   /** Whether an event is taken to change no instance, in any order. */
   boolean isObserver(SliceEvent event) {
-    return commutation.isObserver(event.trigger()) && !freezes(event);
+    return commutation.isObserver(event.trigger());
   }
 
-  /**
-   * Whether an event would be an observer, but for fields that overflow in some state even with the
-   * initial values. It commutes with nothing.
-   */
-  boolean freezes(SliceEvent event) {
-    return commutation.computes(event.trigger())
-        && IntStream.range(0, rule.stateCount())
-            .anyMatch(state -> overflows(event, InstanceState.untimed(state, fresh.variables())));
+  /** Whether an event overflows in one of some scenarios, or if none is known, in any state. */
+  boolean overflowsInAny(SliceEvent event, List<Scenario> scenarios) {
+    Stream<InstanceState> met =
+        scenarios.isEmpty()
+            ? IntStream.range(0, rule.stateCount()).mapToObj(state -> InstanceState.untimed(state, null))
+            : scenarios.stream().map(each -> event.route().level() == each.top() ? met(each) : each.own());
+    return met.anyMatch(instance -> instance.isLive() && overflows(event, instance));
   }
 
   boolean overflows(SliceEvent event, InstanceState met) {
@@ -136,9 +136,6 @@ final class ScenarioSteps {
    * @param isRoughEnough whether sums that commute only roughly will do
    */
   boolean commutes(SliceEvent event, int trigger, List<Scenario> scenarios, boolean isRoughEnough) {
-    if (freezes(event)) {
-      return false;
-    }
     boolean inEach = !scenarios.isEmpty();
     for (Scenario scenario : scenarios) {
       inEach &=
@@ -165,7 +162,7 @@ final class ScenarioSteps {
   }
 
   private boolean storesBadTime(SliceEvent event) {
-    return storingInPlace.get(event.trigger()) && event.errorNs() > StoredTimes.USUAL_ERROR_NS;
+    return storingInPlace.get(event.trigger()) && event.errorNs() > 0;
   }
 
   /** Takes an event as the rows do: with one outcome, and not at all if it was lost. */

@@ -62,6 +62,9 @@ final class SliceReplay {
    */
   final List<Long> settlementsNs = new ArrayList<>();
 
+  /** The time of the stretch's first observer that overflows in some order, if any does. */
+  long frozenNs = Long.MAX_VALUE;
+
   private final boolean findsSettlements;
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -131,7 +134,7 @@ final class SliceReplay {
 
   /** Whether the order of anything in the slice made a difference, or would under a gap. */
   boolean hasRaced() {
-    return hasRaced || !suspects.isEmpty() || !meetingOthers.isEmpty();
+    return hasRaced || !suspects.isEmpty() || !meetingOthers.isEmpty() || frozenNs != Long.MAX_VALUE;
   }
 
   /** What to go on from when the rule's cut is at the end of the stretch. */
@@ -173,6 +176,7 @@ final class SliceReplay {
         Math.min(nextDueNs(), writers.floorNs(next)),
         event -> suspect(new Step(event.timeNs(), event)),
         event -> noteMeeting(new Step(event.timeNs(), event)),
+        timeNs -> frozenNs = Math.min(frozenNs, timeNs),
         this::undecided);
     return true;
   }

@@ -4,7 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -29,9 +29,10 @@ import java.util.stream.Collectors;
  * Remembers which bindings may hold a badly timed event's {@code time} in a variable, as a sliding
  * window does. A later guard on the time since then is off by that event's error too.
  *
- * <p>Most events are within {@link #USUAL_ERROR_NS}, which every such guard allows for. A worse one
- * is remembered for as long as the rule's durations add up to, or at least a day if it computes
- * one.
+ * <p>Most events are within {@link #USUAL_ERROR_NS}. A worse one is remembered for as long as the
+ * rule's durations add up to, or at least a day if it computes one. So is a usual one, if a stored
+ * time decides what becomes of an instance. If it decides only whether a step fails, the row's story
+ * tells of the rest.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -39,7 +40,7 @@ final class StoredTimes {
   private static final long DAY_NS = 86_400_000_000_000L;
 
   private final RuleVersion rule;
-  private final BindingMap map;
+  private final SpillingMap map;
   private final BitSet storing = new BitSet();
 
   /** The triggers that can start a timer and leave an older time in a deadline's variable. */
@@ -48,15 +49,20 @@ final class StoredTimes {
   private final long memoryNs;
   private final boolean computesDurations;
 
+  private final BitSet storingInPlace;
+
+  /** An error up to this one is not remembered. */
+  private final int unnotedErrorNs;
+
   /** Whether a state can be entered with a deadline that counts from an earlier step's time. */
-  final boolean decidesDeadlines;
+  private final boolean decidesDeadlines;
 
   /**
    * The map holds, for each error that a binding has stored, the last time that it did, and the
    * last before that stretch. An interrupted rule's failures are judged after all of it has been
    * noted.
    */
-  StoredTimes(RuleVersion rule, BindingMap map) {
+  StoredTimes(RuleVersion rule, SpillingMap map, boolean isSteeredByTime) {
     this.rule = rule;
     this.map = map;
     Rule text = rule.written();
@@ -78,6 +84,8 @@ final class StoredTimes {
       }
     }
     this.decidesDeadlines = decides;
+    this.storingInPlace = storingInPlace(text);
+    this.unnotedErrorNs = decides || isSteeredByTime ? 0 : USUAL_ERROR_NS;
     long totalNs =
         parts.stream()
             .filter(StoredTimes::isDuration)
@@ -87,22 +95,17 @@ final class StoredTimes {
     this.computesDurations = totalNs == 0 || parts.stream().anyMatch(StoredTimes::scalesDuration);
     List<State> timed = text.states().stream().filter(state -> state.deadline() != null).toList();
     boolean timersStore =
-        timed.stream().flatMap(state -> state.after().stream()).anyMatch(StoredTimes::storesTime);
+        timed.stream().flatMap(state -> state.after().stream()).anyMatch(Transition::storesTime);
     long spanNs = timersStore ? Times.plus(totalNs, waitsNs(timed)) : totalNs;
     this.memoryNs =
         Math.max(computesDurations ? DAY_NS : 0, Times.plus(spanNs, 2 * Protocol.MAX_ERROR_NS));
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
     for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
       boolean startsTimer = line.target() >= 0 && timed.contains(text.states().get(line.target()));
-      if (storesTime(line) || (timersStore && startsTimer)) {
+      if (line.storesTime() || (timersStore && startsTimer)) {
         line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
       }
     }
-  }
-
-  private static boolean storesTime(Transition line) {
-    return line.assignments().stream()
-        .anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class));
   }
 
   /** The sum of some states' waits, of which a computed one counts as a day. */
@@ -177,9 +180,28 @@ final class StoredTimes {
     return Math.min(worstErrorNs, computesDurations ? Integer.MAX_VALUE : USUAL_ERROR_NS);
   }
 
-  /** Whether some binding may hold a badly timed event's time. */
-  boolean hasAny() {
-    return map.size() > 0;
+  /** Whether events with an error must be {@linkplain #note noted}. */
+  boolean notes(int errorNs) {
+    return errorNs > unnotedErrorNs && isNeeded();
+  }
+
+  /** No event after a cut meets a time that was stored before the one that this returns. */
+  long oldestNs(long cutNs) {
+    return Times.plus(cutNs, -memoryNs);
+  }
+
+  /**
+   * Whether an event may leave a deadline less exact than its row knows.
+   *
+   * @param worstErrorNs that of any stored time
+   */
+  boolean mayWidenDeadline(int trigger, int errorNs, int worstErrorNs) {
+    return decidesDeadlines
+        && ((startingFromOld.get(trigger) && errorNs < worstErrorNs) || (storingInPlace.get(trigger) && errorNs > 0));
+  }
+
+  boolean decidesDeadlines() {
+    return decidesDeadlines;
   }
 
   /** Whether an event with exactly this binding has stored one. */
@@ -194,7 +216,7 @@ final class StoredTimes {
   /** Takes note of an event that the rule's rows have been given, after a cut. */
   void note(Route route, EventBlock block, int event, long cutNs) {
     int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
-    if (errorNs > USUAL_ERROR_NS && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
+    if (errorNs > unnotedErrorNs && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
       Binding binding = Binding.of(route, block, event);
       Map<Integer, Long> old = new TreeMap<>();
       Map<Integer, Long> latest = new TreeMap<>();
@@ -247,7 +269,7 @@ final class StoredTimes {
         worstNs[i] =
             Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs[i];
       }
-      if (event.errorNs() > USUAL_ERROR_NS
+      if (event.errorNs() > unnotedErrorNs
           && storing.get(event.trigger())
           && (event.route().mask() & ~keys) == 0) {
         lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);
@@ -270,8 +292,10 @@ final class StoredTimes {
 
   /** Forgets what no event after a cut can meet. */
   void forget(long cutNs) {
-    for (Binding due = map.firstDueBy(cutNs); due != null; due = map.firstDueBy(cutNs)) {
-      map.remove(due);
+    for (long byNs = Long.MIN_VALUE; byNs < cutNs && map.size() > 0; ) {
+      List<Binding> due = new ArrayList<>();
+      byNs = map.forEachDue(byNs, cutNs, due::add);
+      due.forEach(map::remove);
     }
     map.trim();
   }

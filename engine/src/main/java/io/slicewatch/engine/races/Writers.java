@@ -20,10 +20,6 @@ final class Writers {
   private final ScenarioSteps steps;
   private final long horizonNs;
   private final BitSet triggers = new BitSet();
-
-  /** The writers that {@linkplain ScenarioSteps#freezes commute with nothing}. */
-  private final BitSet freezing = new BitSet();
-
   private final long[] floorsNs;
 
   /** For each writer, the last of the unbroken run of its source's that it is in. */
@@ -43,7 +39,6 @@ final class Writers {
       runEnds[i] = goesOn ? runEnds[i + 1] : i;
       floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
       triggers.set(events.get(i).trigger());
-      freezing.set(i, steps.freezes(events.get(i)));
     }
   }
 
@@ -121,13 +116,11 @@ final class Writers {
             && last < limit
             && floorsNs[i] < event.span().lastNs()
             && (!rivals.isEmpty()
-                || i < freezing.length()
                 || floorsNs[i] <= Math.max(nearNs, missedNs));
         i++) {
       SliceEvent later = events.get(i);
       if ((!followers.covers(later)
               && (rivals.get(later.trigger())
-                  || freezing.get(i)
                   || later.span().firstNs() <= missedNs))
           || later.span().lastNs() <= nearNs) {
         last = i;

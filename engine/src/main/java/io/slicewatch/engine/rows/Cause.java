@@ -31,9 +31,9 @@ final class Cause {
     return (int) (cause >>> GRADE_SHIFT);
   }
 
-  /** Adds a grade to a cause whose time has none. */
+  /** Gives a cause another grade. */
   static long graded(long cause, int grade) {
-    return cause | (long) grade << GRADE_SHIFT;
+    return (cause & ((1L << GRADE_SHIFT) - 1)) | (long) grade << GRADE_SHIFT;
   }
 
   static long of(int origin, int trigger, int state) {

@@ -169,6 +169,9 @@ final class PlainSteps {
     store.beforeChange(RowStore.pageOf(ref));
     long factor = Row.digestFactor(state, deadlineNs);
     long cause = Cause.of(events.origin(record), plan.trigger, state);
+    if (line.sets()) {
+      layout.keepGrade(address, Cause.grade(cause));
+    }
     if (target == Line.STAY) {
       layout.writeChanged(address, timeNs, cause);
       table.digest +=

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.rules.program.Timer;
 
 /**
@@ -32,6 +33,9 @@ final class Row {
 
   long changedCause;
 
+  /** The grade of a step that has set variables since the row was read. */
+  int settingGrade;
+
   /** What the stored row had when it was read: its state, deadline, and factor in the digest. */
   int readState;
 
@@ -47,11 +51,13 @@ final class Row {
     readDeadlineNs = deadlineNs;
     readFactor = digestFactor();
     wasMoved = moved;
+    settingGrade = ErrorGrade.EXACT;
   }
 
   void makeFresh() {
     state = 0;
     overflowed = false;
+    settingGrade = ErrorGrade.EXACT;
     deadlineNs = Timer.NEVER;
     openedNs = NO_TIME;
     openedCause = 0;

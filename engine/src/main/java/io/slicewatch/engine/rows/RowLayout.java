@@ -3,6 +3,7 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -61,6 +62,7 @@ final class RowLayout {
   private final Variables variables;
   private final boolean hasVariables;
   private final boolean hasTexts;
+  private final boolean storesTimes;
 
   /** The size of an annex, by the number of guests that it has room for. */
   private final int[] annexBytes = new int[Guests.MOST + 1];
@@ -73,6 +75,10 @@ final class RowLayout {
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
     this.hasTexts = texts.length != 0;
+    this.storesTimes =
+        rule.written().states().stream()
+            .flatMap(state -> state.transitions().stream())
+            .anyMatch(Transition::storesTime);
     this.durationsNs = new long[rule.mostStates()];
     follow(rule);
     boolean computesDeadline = false;
@@ -293,6 +299,16 @@ final class RowLayout {
     }
   }
 
+  /**
+   * Call this for a step that sets variables. A stored time outlives the memory of its step, so the
+   * opening step, which is never forgotten, takes on the worst grade.
+   */
+  void keepGrade(long row, int grade) {
+    if (storesTimes && grade > Cause.grade(openedCause(row))) {
+      writeOpened(row, Memory.getLong(row + OPENED_NS), Cause.graded(openedCause(row), grade));
+    }
+  }
+
   /** Writes all that a step may change. The keys must be there already. */
   void write(long row, Row from, Frame frame) {
     long flags = from.overflowed ? OVERFLOWED : 0;
@@ -303,6 +319,7 @@ final class RowLayout {
     if (deadlineOffset != ABSENT) {
       Memory.putLong(row + deadlineOffset, from.deadlineNs);
     }
+    keepGrade(row, from.settingGrade);
     writeNumbers(row, frame);
     if (hasTexts) {
       writeTexts(row, frame);

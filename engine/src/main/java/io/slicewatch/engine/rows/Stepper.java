@@ -255,5 +255,9 @@ final class Stepper {
       row.changedNs = timeNs;
       row.changedCause = Cause.in(cause, row.state);
     }
+    if (line.sets()) {
+      int grade = Cause.grade(line.target() >= 0 ? row.enteredCause : cause);
+      row.settingGrade = Math.max(row.settingGrade, grade);
+    }
   }
 }

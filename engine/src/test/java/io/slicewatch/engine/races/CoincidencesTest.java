@@ -20,6 +20,21 @@ class CoincidencesTest extends StampedScenarios {
   static Stream<Arguments> coincidences() {
     return Stream.of(
         arguments(
+            "a parent's dropped event may precede one that its child ignored",
+            "s0 { on p -> s2 } s1 { } s2 { on a -> s1  on u FAIL }",
+            "a 980 11; lost p 1000 21; u 20000 1",
+            20_000),
+        arguments(
+            "a parent's dropped event may find a child that only another order has",
+            "s0 { on c -> s1  on p -> s2 } s1 { } s2 { on u FAIL  on p -> done }",
+            "p 1000 1; c 1010 11; p 3000 1; lost p 5000 1; u 20000 1",
+            20_000),
+        arguments(
+            "a reader may precede a deadline that an exact drop started",
+            "s0 { on a -> s1 } s1 { after 2s -> s2 } s2 { on u FAIL }",
+            "lost a 3900 0; u 5910 50",
+            5910),
+        arguments(
             "a later event may precede a deadline that an exact drop started",
             "s0 { on a -> s1 } s1 { after 2s FAIL -> done }",
             "lost a 3900 0; a 6148 400",

@@ -38,6 +38,7 @@ final class GapsInRacesPropertyTest {
     final List<Stamped> logged = new ArrayList<>();
     final Map<Stamped, Long> dropped = new HashMap<>();
     final List<GapNotice> gaps = new ArrayList<>();
+    boolean refusesDrops;
 
     Damaged(int seed) {
       this(seed, false);
@@ -125,9 +126,10 @@ final class GapsInRacesPropertyTest {
     }
 
     RacingShards shards(int entryEvents) {
-      return new RacingShards(
+      RacingShards shards = new RacingShards(
               trace.given.program, logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
           .withGaps(dropped, gaps);
+      return refusesDrops ? shards.refusingDrops() : shards;
     }
 
     List<String> failures(RacingShards shards) {
@@ -156,6 +158,16 @@ final class GapsInRacesPropertyTest {
   @MethodSource("seeds")
   void norAfterAWrongClockOrADelay(int seed) {
     assertNoViolationIsFalse(new Damaged(seed).withMovedEvents(seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfTheDroppedEventsWereRefusedWhichWithdrawsNothing(int seed) {
+    Damaged damaged = new Damaged(seed);
+    damaged.refusesDrops = true;
+
+    assertNoViolationIsFalse(damaged);
+    assertThat(damaged.shards(1000).whole().withdrawn()).isEmpty();
   }
 
   private static void assertNoViolationIsFalse(Damaged damaged) {

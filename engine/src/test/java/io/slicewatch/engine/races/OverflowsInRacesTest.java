@@ -98,7 +98,6 @@ final class OverflowsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N230")
   void alsoIfItTakesAVariableAndAnotherOrder() {
     emit(0, 1, "a", "open", Long.MAX_VALUE);
     emit(1000, 5, "a", "shut");
@@ -106,6 +105,36 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(2000, 5, "a", "use");
 
     assertThat(failures(RULES)).containsExactly("suspect 2000");
+  }
+
+  @Test
+  void alsoIfARacerSetsThatVariable() {
+    emit(1000, 5, "b", "test", 1);
+    emit(1001, 5, "a", "open", Long.MAX_VALUE);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(RULES)).containsExactly("suspect 2000", "suspect 11001");
+  }
+
+  @Test
+  void butNotIfItsSourceRulesThatOrderOut() {
+    emit(0, 1, "a", "open", Long.MAX_VALUE);
+    emit(1000, 5, "a", "shut");
+    emit(1001, 5, "a", "test", 1);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(RULES)).containsExactly("violation 2000");
+  }
+
+  @Test
+  @KnownBug("N230")
+  void soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder() {
+    emit(0, 1, "a", "test", Long.MAX_VALUE - 5);
+    emit(1000, 5, "a", "test", -10);
+    emit(1001, 5, "b", "test", 10);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(withSum("set v = v + n"))).containsExactly("suspect 2000");
   }
 
   @ParameterizedTest

@@ -43,6 +43,7 @@ final class RacingShards {
   /** How many bindings the engines still kept something about at the end. */
   long keptBindings;
 
+  private int dropFlags = EventBlock.LOST;
   private final Program program;
   private final List<Stamped> events;
   private final List<Entry> log = new ArrayList<>();
@@ -80,6 +81,12 @@ final class RacingShards {
   RacingShards withGaps(Map<Stamped, Long> refusedNs, List<GapNotice> notices) {
     this.refusedNs = refusedNs;
     this.notices = notices;
+    return this;
+  }
+
+  /** Has the dropped events refused instead, as those of a wrong post are. */
+  RacingShards refusingDrops() {
+    dropFlags = EventBlock.REFUSED_IN_TIME;
     return this;
   }
 
@@ -284,7 +291,7 @@ final class RacingShards {
       router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
       router.setTagGiver(stamped.after().giver());
       long ownNs = refusedNs.getOrDefault(stamped, 0L);
-      int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? EventBlock.LOST : EventBlock.LATE;
+      int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? dropFlags : EventBlock.LATE;
       for (EventType type : program.typesNamed(stamped.event().type())) {
         byte[] fields = stamped.event().encode(type.schema(), flags != 0);
         int source = sources.indexOf(stamped.event().source());

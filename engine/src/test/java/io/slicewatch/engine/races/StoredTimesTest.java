@@ -43,6 +43,73 @@ final class StoredTimesTest extends StampedScenarios {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 20, 20001, suspect", "1, 20, 20010, violation", "400, 172800, 172800100, suspect", "400, 172800, 172801000, violation"})
+  void whenItsRowHasForgottenTheStep(int boundMs, int seconds, long laterMs, String kind) {
+    endMs = 1000 + laterMs;
+    emit(0, 0, "web", "login");
+    emit(1000, boundMs, "auth", "issue", seconds);
+    emit(3000, 0, "web", "login");
+    emit(endMs, 0, "api", "use");
+
+    assertThat(
+            failures(
+                """
+                event login(k: key) event issue(k: key, n: int) event use(k: key)
+                rule fresh per k {
+                  var since_ns: int = 0
+                  var ttl: int = 0
+                  state start { on login -> valid }
+                  state valid { on issue set since_ns = time, ttl = n
+                                on login -> valid
+                                on use if time - since_ns > ttl * 1s fail "expired" }
+                }
+                """))
+        .containsExactly(kind + " " + endMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5001, suspect", "5010, violation"})
+  void whenAnExactEventsGuardChoosesTheNextState(long renewedMs, String kind) {
+    emit(0, 2, "auth", "issue");
+    emit(renewedMs, 0, "api", "renew");
+    emit(9000, 0, "api", "use");
+
+    assertThat(
+            failures(
+                """
+                event issue(k: key) event renew(k: key) event use(k: key)
+                rule fresh per k {
+                  var issued: int = 0
+                  state start   { on issue set issued = time -> valid }
+                  state valid   { on renew if time - issued > 5s -> expired }
+                  state expired { on use fail "expired" }
+                }
+                """))
+        .containsExactly(kind + " 9000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 6001, suspect", "4, 1, 6003, suspect", "4, 1, 6010, violation"})
+  void inADeadlineThatAMoreExactEventStarts(int billMs, int sendMs, long paidMs, String kind) {
+    emit(1000, billMs, "shop", "bill");
+    emit(3000, sendMs, "post", "send");
+    emit(paidMs, 0, "bank", "pay");
+
+    assertThat(
+            failures(
+                """
+                event bill(k: key) event send(k: key) event pay(k: key)
+                rule paid per k {
+                  var billed: int = 0
+                  state start { on bill set billed = time -> ready }
+                  state ready { on send -> due }
+                  state due   { on pay -> done  at billed + 5s fail "unpaid" -> done }
+                }
+                """))
+        .containsExactly(kind + " 6000");
+  }
+
+  @ParameterizedTest
   @CsvSource({"6100, suspect", "7000, violation"})
   void inADeadlineThatATimerStartsLater(long paidMs, String kind) {
     emit(0, 1, "shop", "order");

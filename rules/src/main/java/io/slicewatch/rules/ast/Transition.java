@@ -1,5 +1,6 @@
 package io.slicewatch.rules.ast;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,5 +42,12 @@ public record Transition(
     if (failure != null) {
       failure.forEach(part -> part.forEach(visitor));
     }
+  }
+
+  /** Whether it sets a variable from {@code time}. */
+  public boolean storesTime() {
+    List<Expr> parts = new ArrayList<>();
+    assignments.forEach(set -> set.value().forEach(parts::add));
+    return parts.stream().anyMatch(Expr.Time.class::isInstance);
   }
 }
