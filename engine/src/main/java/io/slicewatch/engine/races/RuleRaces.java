@@ -12,8 +12,6 @@ import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.gaps.SpillingMap;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -21,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +52,7 @@ final class RuleRaces {
 
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
+   * Only older snapshots fill this, since such a violation is no longer held back.
    */
   final BindingMap heldBack;
 
@@ -71,15 +69,15 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, Slabs slabs, Pages pages, Glimpse scratch) {
+  RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
     this.deadlineFloor = new DeadlineFloor(steps);
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
-    this.raced = new SpillingMap(room, engine.program(), parts, slabs, pages);
+    this.raced = new SpillingMap(room, engine.program(), parts, engine.spillSpace());
     this.frozen = new BindingMap(room, engine.program(), new int[0]);
-    this.timeErrors = new SpillingMap(room, engine.program(), new int[0], slabs, pages);
+    this.timeErrors = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
@@ -226,13 +224,6 @@ final class RuleRaces {
     return Verdicts.id(binding, rule(), timeNs, violation.low());
   }
 
-  void holdBack(Verdict suspect) {
-    Binding binding = Binding.of(rule(), suspect.binding());
-    byte[] ids = Objects.requireNonNullElse(heldBack.get(binding), new byte[0]);
-    ByteBuffer more = ByteBuffer.allocate(ids.length + Long.BYTES).put(ids);
-    heldBack.put(binding, more.putLong(suspect.id().low()).array(), Long.MAX_VALUE);
-  }
-
   /** Whether a violation that a gap has let go of is one that a race bears on. */
   boolean isHeldBack(Verdict violation) {
     byte[] ids =
@@ -314,9 +305,9 @@ final class RuleRaces {
   }
 
   /** See {@link SpillingMap#relieve}. It tells whether anything is kept that can go to disk. */
-  boolean relieve(boolean isShort, int minBatch) {
-    raced.relieve(isShort, minBatch);
-    timeErrors.relieve(isShort, minBatch);
+  boolean relieve(boolean isShort) {
+    raced.relieve(isShort);
+    timeErrors.relieve(isShort);
     return raced.size() + timeErrors.size() > 0;
   }
 
