@@ -30,11 +30,13 @@ final class Donations {
 
   private static final class Donation {
     final StateWriter state;
+    final long snapshot;
     final boolean isPiece;
     @Nullable StatePage lastSent;
     long askedNs;
 
-    Donation(StateWriter state, boolean isPiece) {
+    Donation(StateWriter state, long snapshot, boolean isPiece) {
+      this.snapshot = snapshot;
       this.isPiece = isPiece;
       this.state = state;
     }
@@ -65,13 +67,13 @@ final class Donations {
           || !checker.makeWayForSave()) {
         return new StateRefused(request.transfer(), false);
       }
-      donation = new Donation(checker.save(range), !range.equals(home.range));
+      donation = new Donation(checker.save(range), home.context.random().nextLong(), !range.equals(home.range));
       byTransfer.put(request.transfer(), donation);
     }
     donation.askedNs = home.context.monotonicNs();
     StatePage page = donation.lastSent;
     if (page == null || (request.page() == page.page() + 1 && !page.last())) {
-      page = nextPage(request, donation.state);
+      page = nextPage(request, donation);
       donation.lastSent = page;
       tellPace();
     }
@@ -91,18 +93,18 @@ final class Donations {
     return Math.min(MOST_PATIENCE_NS, LEAST_PATIENCE_NS + pages * PATIENCE_NS_A_PAGE);
   }
 
-  private static StatePage nextPage(FetchState request, StateWriter state) {
+  private static StatePage nextPage(FetchState request, Donation donation) {
     List<byte[]> chunks = new ArrayList<>();
     for (long bytes = 0;
         bytes < PAGE_BYTES && chunks.size() < PAGE_CHUNKS;
         bytes += chunks.getLast().length) {
-      byte[] chunk = state.next();
+      byte[] chunk = donation.state.next();
       if (chunk == null) {
-        return new StatePage(request.transfer(), request.page(), chunks, true);
+        return new StatePage(request.transfer(), donation.snapshot, request.page(), chunks, true);
       }
       chunks.add(chunk);
     }
-    return new StatePage(request.transfer(), request.page(), chunks, false);
+    return new StatePage(request.transfer(), donation.snapshot, request.page(), chunks, false);
   }
 
   /** Ends the transfers that nobody has asked for lately. */

@@ -55,6 +55,7 @@ final class Recovery {
     final ShardCopy donor;
     final PositionRange range;
     final StateReader reader;
+    long snapshot;
     int page;
     int tries;
 
@@ -331,6 +332,11 @@ final class Recovery {
   }
 
   private void take(Transfer current, StatePage page) {
+    if (current.page > 0 && page.snapshot() != current.snapshot) {
+      fail(current, "it has started another snapshot");
+      return;
+    }
+    current.snapshot = page.snapshot();
     current.page++;
     current.tries = 0;
     if (!page.last()) {

@@ -30,8 +30,13 @@ public interface ShardMessage extends Message {
       long transfer, long firstPosition, long lastPosition, int page, boolean onlyIfCaughtUp)
       implements ShardMessage {}
 
-  /** Some chunks of a {@link StateWriter}. */
-  record StatePage(long transfer, int page, List<byte[]> chunks, boolean last)
+  /**
+   * Some chunks of a {@link StateWriter}.
+   *
+   * @param snapshot tells that writer from others. A copy that has forgotten a transfer, as after a
+   *     restart, starts another if it is asked for page 0 again
+   */
+  record StatePage(long transfer, long snapshot, int page, List<byte[]> chunks, boolean last)
       implements ShardMessage {}
 
   /**

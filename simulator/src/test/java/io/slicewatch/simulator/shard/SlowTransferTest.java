@@ -6,6 +6,7 @@ import io.slicewatch.cluster.control.Request.Shuffle.Move;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.testing.KnownBug;
@@ -54,6 +55,50 @@ class SlowTransferTest {
       rig.await(rig::isSettled);
 
       assertThat(asked).anyMatch(request -> request.transfer() == transfer && request.page() == 31);
+    }
+  }
+
+  /** So it goes if the donor restarts while its first answer is on the way, and is asked again. */
+  @Test
+  void theFirstPageOfOneSnapshotIsNotJoinedToTheRestOfAnother() {
+    String rules =
+        """
+        event add(id: key) event tell(id: key)
+        rule counts per id {
+          var total: int = 0
+          state start { on add set total = total + 1  on tell fail f"{total}" }
+        }
+        """;
+    try (ShardRig rig = new ShardRig(rules, ONE_SHARD)) {
+      Application source = rig.source("app", "add", "tell");
+      rig.play(40_000, 2, i -> source.emit("add", Map.of("id", "fills the first page " + i)));
+      rig.play(10, 1, _ -> source.emit("add", Map.of("id", "a")));
+      FetchState early = new FetchState(1, 0, -1, 0, false);
+      StatePage old = rig.ask(ShardRig.address(rig.copies().getFirst()), early, StatePage.class);
+      rig.play(10, 2, _ -> source.emit("add", Map.of("id", "a")));
+      List<Long> transfers = new ArrayList<>();
+      rig.world
+          .network()
+          .setFilter((_, to, message) -> {
+            if (!(message instanceof StatePage page) || page.page() > 0 || page.snapshot() == old.snapshot()) {
+              return false;
+            } else if (transfers.isEmpty()) {
+              rig.operator.ask(to, new StatePage(page.transfer(), old.snapshot(), 0, old.chunks(), false), _ -> {});
+            }
+            transfers.add(page.transfer());
+            return transfers.size() == 1;
+          });
+      List<ShardCopy> donors = rig.copies();
+      rig.shuffle(Move.MOVE_SHARD, 0);
+      rig.await(() -> rig.copies().stream().anyMatch(copy -> copy.live() && !copy.founding()));
+      rig.world
+          .network()
+          .setFilter((from, _, _) -> donors.stream().map(ShardRig::address).anyMatch(from::equals));
+      source.emit("tell", Map.of("id", "a"));
+      rig.run(2);
+
+      assertThat(rig.subscriber.violations()).extracting(Verdict::message).containsExactly("20");
+      assertThat(transfers).hasSizeGreaterThan(1);
     }
   }
 
