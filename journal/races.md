@@ -38,6 +38,8 @@ order only if it is signed by the earlier event's source, or is exactly that eve
 interface. The price is that one unrelated tag in 65,536 passes for a proof, and that a chain through a third source is
 followed only if the middle event is in the same slice.
 
+That price proved too high, and a tag now carries its giver: see [what a tag carries](tags.md).
+
 ## Steps that commute
 
 Replaying a busy key in every order is out of the question, so three kinds of pair are recognised from the rule's text:

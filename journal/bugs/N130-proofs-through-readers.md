@@ -39,5 +39,5 @@ earlier and with bounds of 300 ms, could not stand for it. It now has the bounds
 
 **Left.** Two chains still give a suspect, by choice of design. No seed has shown either.
 
-- One through an untagged reader, which a shard may not get. It matters if an unsigned tag names that very reader, since a signed one covers all its source's earlier events. `ProofsTest.anUnsignedTagOfAnUntaggedReaderCoversWhatThatFollows` is the known bug, and `EveryOrder` does not demand it.
+- One through a reader with no tag, which a shard may not get. It matters if `TIME@SOURCE` names that very reader, since an emitter's tag covers all its source's earlier events. `ProofsTest.aTagThatNamesAnUntaggedReaderCoversWhatThatFollows` is the known bug, and `EveryOrder` does not demand it.
 - One through more than 16 links with no writer between them.

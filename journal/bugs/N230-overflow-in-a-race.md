@@ -19,11 +19,8 @@ State: partly fixed
 
 **Cost.** A test with arithmetic is worked out twice where times have error bounds.
 
-**Left.** A test or a sum that overflows only through a variable's value, and only in another order than the trace's. Later failures of that binding are violations, though in that order it is frozen.
-It takes a stored value near the limit of its type. `OverflowsInRacesTest.alsoIfItTakesAVariableAndAnotherOrder` is the known bug. Three designs were worked out, and none was built:
+**Since then.** [W23](W23-races-that-meet-other-doubt.md) replaced the first part. A test is tried in every scenario that it may have met, so a variable's value counts too.
 
-| Way | Why not |
-|---|---|
-| Make it a writer if it overflows with the trace's values | It misses a value that a racing event sets or overwrites. Bindings whose events commute are not replayed, so twins would differ by what else had picked one |
-| Mark the binding for good after the replay | The same difference, for the failures that race with the test |
-| Try each overlapping test in each scenario of each group, and add a frozen scenario | It is complete but for sums. All such tests near a pending writer must be stored with it, and one near no writer needs a move of its own. This is the one to build |
+**Left.** Racing sums whose total overflows only in another order than the trace's. Later failures of that binding are violations, though in that order it is frozen.
+It takes a total within the racing amounts of its type's limit. `OverflowsInRacesTest.soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder` is the known bug.
+Sums that commute are never replayed, and a mark from a replay that something else had caused would differ between twins. So a fix must watch every addition to every total.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** Once such a deadline has passed, a binding's failures are suspects for as long as the drop bears on it, and a second more.
 
-**Left.** By reading: if the dropped event's time was exact, an inexact event just after its deadline is not tried before it.
+An inexact event just after a deadline that an exact drop started is tried before it too. `CoincidencesTest` has both a writer and a reader.

@@ -1,6 +1,8 @@
 # V5: an unsigned tag passed for a proof about a source that never gave it
 
-State: partly fixed
+State: fixed
+
+[W24](W24-a-time-passed-for-a-proof.md) ended it, and removed the mechanisms below.
 
 **Found by** a model that ran 10,000 new simulator seeds. It was behind 4 of their 9 false violations.
 
@@ -15,8 +17,8 @@ State: partly fixed
 
 **Cost.** A suspect, where a client works out a lifted event's time by itself and gives that as a tag, or a released emitter gives over 15,000 tags a second. The tags in answers to posts are signed.
 
-**Left.** Two events can still have one time: once in 256 times where a tag lifts two Java emitters, where coarse times of their own tie, and
-where an event ties with a lifted one of an earlier block. `ProofsTest` has the known bug. For the first to do harm, the giver must also be
+**What that left.** Two events can still have one time: once in 256 times where a tag lifts two Java emitters, where coarse times of their own tie, and
+where an event ties with a lifted one of an earlier block. For the first to do harm, the giver must also be
 unable to sign. It is past 15,000 tags a second, or past 100 a second while a tag from the future has it ahead of its clock.
 
 For a time that a client works out, and for coarse times that tie, no design with these tags can be exact. An unsigned tag is a bare time, and the event that it came from may be in another shard or lane, so

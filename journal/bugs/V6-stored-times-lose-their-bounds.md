@@ -17,4 +17,4 @@ for at least a day if the rule computes one. And a failing guard allows for the 
 
 **Cost.** One more lookup for each failure in a rule that stores times. A rule that computes a duration keeps an entry for a day for each binding with a bound over 4 ms.
 
-**Left.** The row must remember the step that stored the time, if that is over a day old or all later times are exact. `docs/semantics.md` says so.
+What it left, a stored time whose step the row had forgotten, is part of [W23](W23-races-that-meet-other-doubt.md).

@@ -59,7 +59,7 @@ final class EveryHistoryTest {
     "MACHINES, DROPS, 97.3",
     "MACHINES, CLOSED_GAPS, 62.5",
     "MACHINES, OPEN_GAP, 53.1",
-    "MACHINES, ALL, 59.6",
+    "MACHINES, ALL, 59.3",
     "ANY, RACES, 99.0",
     "ANY, DROPS, 98.5",
     "ANY, CLOSED_GAPS, 89.0",

@@ -9,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
@@ -99,6 +100,16 @@ final class ProofsTest {
   void theTagOfAnUntaggedReaderCoversWhatThatFollows() {
     emit(TAG_NS, "guard", "lock", Tag.NONE);
     emit(TAG_NS + 20, "visitor", "open", emit(TAG_NS + 10, "guard", "open", Tag.NONE));
+
+    assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  @KnownBug("N130")
+  void aTagThatNamesAnUntaggedReaderCoversWhatThatFollows() {
+    emit(TAG_NS, "guard", "lock", Tag.NONE);
+    emit(TAG_NS + 10, "guard", "open", Tag.NONE);
+    emit(TAG_NS + 20, "visitor", "open", Tags.parse((TAG_NS + 10) + "@guard"));
 
     assertThat(verdicts()).hasSize(2).allMatch(Verdict::isViolation);
   }
