@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
@@ -12,6 +13,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
@@ -20,11 +22,13 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +38,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
  * other change of rules has come in between, and otherwise the desk merges again, so two teams that
- * apply at once both keep their files.
+ * apply at once both keep their files. If their files have one name, the later is refused while the
+ * earlier has live instances.
  */
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
   private static final int MOST_QUEUED = 16;
+
   private static final int MOST_RULE_CHARS = 16 << 20;
   private static final long LANE_PATIENCE_NS = Duration.ofSeconds(1).toNanos();
 
@@ -54,20 +60,24 @@ public final class RuleDesk implements Actor {
       Apply apply,
       ClusterMap base,
       RuleFileMerge merge,
+      RuleSet before,
       RuleSet rules,
       Map<String, Long> firstUseNs,
       Set<Integer> lanesAwaited) {}
 
   private final Context context;
   private final Programs programs;
+  private final ClusterClock clock;
   private final ArrayDeque<Apply> queue = new ArrayDeque<>();
   private @Nullable Job job;
   private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
+  private @Nullable InstanceCheck instanceCheck;
 
-  RuleDesk(Context context, Programs programs) {
+  RuleDesk(Context context, NodeServices services) {
     this.context = context;
-    this.programs = programs;
+    this.programs = services.programs();
+    this.clock = services.clock();
   }
 
   public static Address address(int node) {
@@ -96,6 +106,7 @@ public final class RuleDesk implements Actor {
           finishDryRun();
         }
       }
+      case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
       case Reply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
       case Reply.Overtaken _ when job != null -> {
@@ -129,12 +140,51 @@ public final class RuleDesk implements Actor {
     ClusterMap map =
         prepared != null && prepared.version() > apply.map.version() ? prepared : apply.map;
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
-    Set<Integer> awaited = new HashSet<>();
-    job = new Job(apply, map, merge, compile(map, merge), new HashMap<>(), awaited);
-    if (!apply.request.dryRun()) {
-      context.send(Address.agent(context.self().node()), changeFor(job));
+    RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
+    Job started =
+        new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
+    Request change = changeFor(started);
+    job = started;
+    List<Hazard> hazards = new ArrayList<>();
+    if (!apply.request.prune()) {
+      hazards.add(Hazard.ofDisplacing(merge.displacedRules(before, started.rules)));
+    }
+    if (!apply.request.fresh()) {
+      hazards.add(Hazard.ofLosingKeys(programs.latest(map), before, started.rules));
+    }
+    hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
+    ruleOut(hazards, started, change);
+  }
+
+  /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */
+  private void ruleOut(List<Hazard> hazards, Job started, Request change) {
+    if (hazards.isEmpty()) {
+      proceed(started, change);
       return;
     }
+    Hazard hazard = hazards.removeFirst();
+    Consumer<InstanceCheck.Finding> decide =
+        finding -> {
+          instanceCheck = null;
+          if (finding == InstanceCheck.Finding.NONE) {
+            ruleOut(hazards, started, change);
+          } else {
+            finish(started, new Reply.Refused(hazard.refusal(finding), false));
+            startNext();
+          }
+        };
+    instanceCheck =
+        new InstanceCheck(context, clock, started.base, Set.copyOf(hazard.rules()), decide);
+  }
+
+  /** Asks the leader for the change, or in a dry run the lanes for their past. */
+  private void proceed(Job started, Request change) {
+    if (!started.apply.request.dryRun()) {
+      context.send(Address.agent(context.self().node()), change);
+      return;
+    }
+    ClusterMap map = started.base;
+    Set<Integer> awaited = started.lanesAwaited;
     map.lanes().forEach(lane -> awaited.add(lane.id()));
     map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.AskPast()));
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
@@ -164,7 +214,7 @@ public final class RuleDesk implements Actor {
   private Request changeFor(Job started) {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
-    RuleEdit edit = RuleEdit.between(rulesBefore(started), started.rules);
+    RuleEdit edit = RuleEdit.between(started.before, started.rules);
     boolean small = 2L * edit.text().length() < Change.chars(files);
     if (small) {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
@@ -172,10 +222,6 @@ public final class RuleDesk implements Actor {
     }
     return new Request.ChangeRules(
         files, started.apply.request.fresh(), small ? edit : null, last.number());
-  }
-
-  private RuleSet rulesBefore(Job started) {
-    return programs.compile(started.base, started.base.changes().getLast().ruleFiles());
   }
 
   private void finishDryRun() {
@@ -213,7 +259,7 @@ public final class RuleDesk implements Actor {
           rule.name(), rule.triggers().stream().anyMatch(t -> typesBefore.contains(t.event())));
     }
     List<RuleOutcome> outcomes =
-        RuleChange.between(rulesBefore(done), done.rules).stream()
+        RuleChange.between(done.before, done.rules).stream()
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
     List<String> warnings =

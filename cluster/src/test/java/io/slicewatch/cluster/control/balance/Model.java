@@ -253,7 +253,8 @@ final class Model {
         sample(truth, 256),
         truth.rowSplit,
         List.of(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
