@@ -67,7 +67,9 @@ final class Donations {
           || !checker.makeWayForSave()) {
         return new StateRefused(request.transfer(), false);
       }
-      donation = new Donation(checker.save(range), home.context.random().nextLong(), !range.equals(home.range));
+      donation =
+          new Donation(
+              checker.save(range), home.context.random().nextLong(), !range.equals(home.range));
       byTransfer.put(request.transfer(), donation);
     }
     donation.askedNs = home.context.monotonicNs();

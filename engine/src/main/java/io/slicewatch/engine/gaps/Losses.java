@@ -86,7 +86,9 @@ final class Losses {
    * that, so the child must not take after it.
    */
   private boolean racesInChild(Binding child, Occasion.Event event) {
-    return !cases.shape().isFlat() && child.mask() != event.route().mask() && edges.hasRaced(child, event);
+    return !cases.shape().isFlat()
+        && child.mask() != event.route().mask()
+        && edges.hasRaced(child, event);
   }
 
   private void take(Case doubt, Step step, Occasion.Event event, Stretch drop) {
@@ -196,11 +198,15 @@ final class Losses {
     ScratchMap<Case> touched =
         cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
     if (!cases.shape().isFlat() && !cases.shape().isFull(event.route().trigger())) {
-      edges.races().forEachContaining(binding, child -> {
-        if (!touched.has(child) && racesInChild(child, event)) {
-          touched.put(child, cases.peek(child, event.timeNs(), event.errorNs()));
-        }
-      });
+      edges
+          .races()
+          .forEachContaining(
+              binding,
+              child -> {
+                if (!touched.has(child) && racesInChild(child, event)) {
+                  touched.put(child, cases.peek(child, event.timeNs(), event.errorNs()));
+                }
+              });
     }
     if (pins) {
       touched.put(binding, cases.pin(binding, event.timeNs()));

@@ -34,7 +34,9 @@ public final class EarlyJudge {
    */
   public boolean isClear(Binding binding, EventBlock known, long timeNs, long horizonNs) {
     RuleRaces kept = races.ofRule(rule);
-    if (kept.concerns(binding) || kept.crossings.has(binding) || kept.mayBeFrozen(binding, timeNs)) {
+    if (kept.concerns(binding)
+        || kept.crossings.has(binding)
+        || kept.mayBeFrozen(binding, timeNs)) {
       return false;
     }
     long cutNs = engine.cutNs(rule);

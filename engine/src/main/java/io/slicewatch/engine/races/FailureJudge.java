@@ -57,7 +57,8 @@ final class FailureJudge {
     if (races.frozen.size() > 0
         && races.mayBeFrozen(Binding.of(races.rule(), verdict.binding()), verdict.timeNs())) {
       return true;
-    } else if (verdict.evidence().isEmpty() || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
+    } else if (verdict.evidence().isEmpty()
+        || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
       return commutation.mayFreezeUntried() && mayHaveFrozenInTime(races, verdict);
     } else if (!(commutation.hasGuardsOnTimeOrVariables()
         || commutation.mayFreezeUntried()

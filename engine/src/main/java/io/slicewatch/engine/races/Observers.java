@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
- * order must fail in every scenario that it could have met. One with arithmetic may overflow in any of those, and so freeze the instance.
+ * order must fail in every scenario that it could have met. One with arithmetic may overflow in any
+ * of those, and so freeze the instance.
  *
  * <p>First it is held against all that the replay went through while it may have happened, which is
  * cheap however many writers there were. That includes scenarios which tags rule out, so if one
@@ -33,7 +34,8 @@ final class Observers {
       int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {}
 
   /** An observer among the writers from a point on, and the scenarios that it may have met. */
-  private record Race(Point start, List<SliceEvent> events, List<Scenario> met, boolean isReplayed) {}
+  private record Race(
+      Point start, List<SliceEvent> events, List<Scenario> met, boolean isReplayed) {}
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -50,7 +52,10 @@ final class Observers {
   private long neededNs = Long.MIN_VALUE;
   private long laterFloorNs = Long.MAX_VALUE;
 
-  /** Finds the observers that fail in the trace's order or may overflow, among all the events after a scenario. */
+  /**
+   * Finds the observers that fail in the trace's order or may overflow, among all the events after
+   * a scenario.
+   */
   Observers(
       ScenarioSteps steps,
       Orders orders,
@@ -67,7 +72,8 @@ final class Observers {
       SliceEvent event = events.get(i);
       Scenario after = steps.asRows(steps.reachAsRows(trace, event.timeNs()), event);
       // What the trace freezes, the rows do.
-      boolean computes = steps.commutation.computes(event.trigger()) && after.stateMet() != Glimpse.FROZEN;
+      boolean computes =
+          steps.commutation.computes(event.trigger()) && after.stateMet() != Glimpse.FROZEN;
       boolean matters = computes || after.hasFailed();
       trace = after.withoutFailures();
       if (!steps.isObserver(event)) {
@@ -187,7 +193,8 @@ final class Observers {
 
   private boolean alwaysFails(Placed observer, Race race) {
     return (race.isReplayed && orders.alwaysFails(race.met, observer.event))
-        || failsInEveryOrder(race.start.after, race.events, observer.writersBefore - race.start.taken);
+        || failsInEveryOrder(
+            race.start.after, race.events, observer.writersBefore - race.start.taken);
   }
 
   /** A sum that an observer commutes with stays where the trace has it: see {@link Margins}. */

@@ -206,7 +206,10 @@ public final class Races implements Lookahead, VerdictSink {
     if (!noting.isEmpty()) {
       keeping.or(noting);
       ObjIntConsumer<Route> note =
-          (route, event) -> ofRule(route.rule().index()).storedTimes().note(route, around, event, stretch.cutNs());
+          (route, event) ->
+              ofRule(route.rule().index())
+                  .storedTimes()
+                  .note(route, around, event, stretch.cutNs());
       whenApplied = () -> forEachStep(around, noting, stretch, note);
     }
   }

@@ -81,7 +81,8 @@ final class RuleRaces {
     this.storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
-    this.picked = new BindingMap(room, engine.program(), rule.levels().length > 1 ? parts : new int[0]);
+    this.picked =
+        new BindingMap(room, engine.program(), rule.levels().length > 1 ? parts : new int[0]);
     this.replayed = new BindingMap(room, engine.program(), new int[0]);
     this.failures = new ReplayedFailures(new BindingMap(room, engine.program(), new int[0]));
     this.settlements = new Settlements(new BindingMap(room, engine.program(), new int[0]));
@@ -300,7 +301,8 @@ final class RuleRaces {
   }
 
   boolean isEmpty() {
-    return raced.size() + crossings.size() + heldBack.size() + timeErrors.size() + frozen.size() == 0
+    return raced.size() + crossings.size() + heldBack.size() + timeErrors.size() + frozen.size()
+            == 0
         && failures.isEmpty();
   }
 

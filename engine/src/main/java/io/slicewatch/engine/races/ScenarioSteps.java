@@ -91,8 +91,10 @@ final class ScenarioSteps {
   boolean overflowsInAny(SliceEvent event, List<Scenario> scenarios) {
     Stream<InstanceState> met =
         scenarios.isEmpty()
-            ? IntStream.range(0, rule.stateCount()).mapToObj(state -> InstanceState.untimed(state, null))
-            : scenarios.stream().map(each -> event.route().level() == each.top() ? met(each) : each.own());
+            ? IntStream.range(0, rule.stateCount())
+                .mapToObj(state -> InstanceState.untimed(state, null))
+            : scenarios.stream()
+                .map(each -> event.route().level() == each.top() ? met(each) : each.own());
     return met.anyMatch(instance -> instance.isLive() && overflows(event, instance));
   }
 

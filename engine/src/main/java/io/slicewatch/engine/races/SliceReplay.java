@@ -134,7 +134,10 @@ final class SliceReplay {
 
   /** Whether the order of anything in the slice made a difference, or would under a gap. */
   boolean hasRaced() {
-    return hasRaced || !suspects.isEmpty() || !meetingOthers.isEmpty() || frozenNs != Long.MAX_VALUE;
+    return hasRaced
+        || !suspects.isEmpty()
+        || !meetingOthers.isEmpty()
+        || frozenNs != Long.MAX_VALUE;
   }
 
   /** What to go on from when the rule's cut is at the end of the stretch. */

@@ -31,8 +31,8 @@ import java.util.stream.Collectors;
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}. A worse one is remembered for as long as the
  * rule's durations add up to, or at least a day if it computes one. So is a usual one, if a stored
- * time decides what becomes of an instance. If it decides only whether a step fails, the row's story
- * tells of the rest.
+ * time decides what becomes of an instance. If it decides only whether a step fails, the row's
+ * story tells of the rest.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -197,7 +197,8 @@ final class StoredTimes {
    */
   boolean mayWidenDeadline(int trigger, int errorNs, int worstErrorNs) {
     return decidesDeadlines
-        && ((startingFromOld.get(trigger) && errorNs < worstErrorNs) || (storingInPlace.get(trigger) && errorNs > 0));
+        && ((startingFromOld.get(trigger) && errorNs < worstErrorNs)
+            || (storingInPlace.get(trigger) && errorNs > 0));
   }
 
   boolean decidesDeadlines() {

@@ -115,13 +115,11 @@ final class Writers {
         i < events.size()
             && last < limit
             && floorsNs[i] < event.span().lastNs()
-            && (!rivals.isEmpty()
-                || floorsNs[i] <= Math.max(nearNs, missedNs));
+            && (!rivals.isEmpty() || floorsNs[i] <= Math.max(nearNs, missedNs));
         i++) {
       SliceEvent later = events.get(i);
       if ((!followers.covers(later)
-              && (rivals.get(later.trigger())
-                  || later.span().firstNs() <= missedNs))
+              && (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs))
           || later.span().lastNs() <= nearNs) {
         last = i;
       }

@@ -3,7 +3,6 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
-import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;

@@ -126,9 +126,10 @@ final class GapsInRacesPropertyTest {
     }
 
     RacingShards shards(int entryEvents) {
-      RacingShards shards = new RacingShards(
-              trace.given.program, logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
-          .withGaps(dropped, gaps);
+      RacingShards shards =
+          new RacingShards(
+                  trace.given.program, logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
+              .withGaps(dropped, gaps);
       return refusesDrops ? shards.refusingDrops() : shards;
     }
 

@@ -43,7 +43,12 @@ final class StoredTimesTest extends StampedScenarios {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 20, 20001, suspect", "1, 20, 20010, violation", "400, 172800, 172800100, suspect", "400, 172800, 172801000, violation"})
+  @CsvSource({
+    "1, 20, 20001, suspect",
+    "1, 20, 20010, violation",
+    "400, 172800, 172800100, suspect",
+    "400, 172800, 172801000, violation"
+  })
   void whenItsRowHasForgottenTheStep(int boundMs, int seconds, long laterMs, String kind) {
     endMs = 1000 + laterMs;
     emit(0, 0, "web", "login");

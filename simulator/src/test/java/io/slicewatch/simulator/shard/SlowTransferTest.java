@@ -80,10 +80,15 @@ class SlowTransferTest {
       rig.world
           .network()
           .setFilter((_, to, message) -> {
-            if (!(message instanceof StatePage page) || page.page() > 0 || page.snapshot() == old.snapshot()) {
+            if (!(message instanceof StatePage page)
+                || page.page() > 0
+                || page.snapshot() == old.snapshot()) {
               return false;
             } else if (transfers.isEmpty()) {
-              rig.operator.ask(to, new StatePage(page.transfer(), old.snapshot(), 0, old.chunks(), false), _ -> {});
+              rig.operator.ask(
+                  to,
+                  new StatePage(page.transfer(), old.snapshot(), 0, old.chunks(), false),
+                  _ -> {});
             }
             transfers.add(page.transfer());
             return transfers.size() == 1;
