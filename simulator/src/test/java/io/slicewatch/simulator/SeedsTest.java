@@ -1,11 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.testing.KnownBug;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +49,18 @@ class SeedsTest {
   @KnownBug(value = "N520", always = false)
   void theScoutAgreesWithTheEngineWhenASecondHostIsLost() {
     Set<Fault> faults =
-        EnumSet.of(Fault.MOVE_LOG, Fault.ADD_LANE, Fault.MOVE_SOURCES, Fault.SOURCE_RESTART, Fault.SOURCE_CRASH, Fault.SOURCE_STRAGGLES, Fault.SOURCE_CUT_OFF, Fault.SOURCE_HOST_LOSS, Fault.SOURCE_OVERFLOW, Fault.SOURCE_VANISHES, Fault.DISMISSAL);
+        EnumSet.of(
+            Fault.MOVE_LOG,
+            Fault.ADD_LANE,
+            Fault.MOVE_SOURCES,
+            Fault.SOURCE_RESTART,
+            Fault.SOURCE_CRASH,
+            Fault.SOURCE_STRAGGLES,
+            Fault.SOURCE_CUT_OFF,
+            Fault.SOURCE_HOST_LOSS,
+            Fault.SOURCE_OVERFLOW,
+            Fault.SOURCE_VANISHES,
+            Fault.DISMISSAL);
     Outcome outcome = run(520_205, faults);
     assertThat(outcome.passed()).as(outcome::report).isTrue();
   }

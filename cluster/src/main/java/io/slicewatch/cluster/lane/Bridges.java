@@ -89,7 +89,8 @@ final class Bridges {
    * crashes at each start would stop its rules for ever, with no gap.
    */
   private void passOnSilence(Source predecessor, Source successor) {
-    successor.inheritedPromiseNs = Math.max(predecessor.promiseNs, draft.state().floorNs(predecessor));
+    successor.inheritedPromiseNs =
+        Math.max(predecessor.promiseNs, draft.state().floorNs(predecessor));
     if (predecessor.promiseNs <= predecessor.inheritedPromiseNs
         && successor.promiseNs <= successor.inheritedPromiseNs) {
       successor.heardAtNs = predecessor.inheritedAtNs;

@@ -35,8 +35,7 @@ final class PostTrouble {
   private final PostedTypes types;
   private long lastPostNs;
 
-  PostTrouble(
-      ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
+  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;

@@ -130,7 +130,9 @@ final class Primary implements ClientListener {
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
 
     postedTypes = new PostedTypes(clock, draft);
-    senderDelays = new SenderDelays(clock, draft, postedTypes, () -> services.programs().latest(this.map).latest());
+    senderDelays =
+        new SenderDelays(
+            clock, draft, postedTypes, () -> services.programs().latest(this.map).latest());
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newcomers.areAwaited() || !postedTypes.all().isEmpty())) {

@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.cluster.map.PastTypes;
-import java.util.function.Supplier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Keeps the frontier behind the events that senders may still be holding.

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.map.Change;
-import io.slicewatch.cluster.map.PastTypes;
-import java.util.Set;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.PastTypes;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SenderDelaysTest {
