@@ -65,6 +65,19 @@ final class InspectCommand implements Callable<Integer> {
     } else if (result.path("more").asBoolean()) {
       System.err.println("There are more. Raise --limit, or give more keys.");
     }
+    JsonNode instances = result.path("instances");
+    if (result.path("in_doubt").asBoolean()
+        && !instances.isEmpty()
+        && instances.valueStream().noneMatch(each -> each.path("in_doubt").asBoolean())) {
+      System.err.print(
+          "Another binding with these keys is in doubt:\n" + VerdictText.gaps(result.path("gaps")));
+    }
+    if (!result.path("missing_keys").isEmpty()) {
+      System.err.println(
+          "A gap may hide other instances. To tell for one, also give "
+              + text(result.path("missing_keys"))
+              + ".");
+    }
     return 0;
   }
 

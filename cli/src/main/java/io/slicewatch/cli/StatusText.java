@@ -34,6 +34,11 @@ final class StatusText {
                 count(status.path("accepted")),
                 count(status.path("instances")),
                 millis(status.path("lag_ms"))));
+    if (!status.path("partial").isEmpty()) {
+      out.append(
+          "These figures are partial: this node has not heard of all %s.%n"
+              .formatted(text(status.path("partial"))));
+    }
     list(
         "Blind rules",
         status.path("blindness").valueStream().map(StatusText::describeBlindness).toList());
@@ -125,7 +130,7 @@ final class StatusText {
       text(node.path("endpoint")),
       state,
       count(node.path("shards")),
-      count(node.path("instances")),
+      node.path("up").asBoolean() ? count(node.path("instances")) : "-",
       bytes(node.path("resident_bytes")),
       bytes(node.path("cold_bytes")),
       bytes(node.path("disk_used_bytes")),
@@ -150,13 +155,14 @@ final class StatusText {
         text(shard.path("first")).substring(0, 10)
             + ".."
             + text(shard.path("last")).substring(0, 10);
+    boolean answered = !shard.path("phase").asString().equals("not answering");
     return new String[] {
       text(shard.path("id")),
       positions,
       text(shard.path("node")),
       text(shard.path("phase")),
-      count(shard.path("instances")),
-      bytes(shard.path("instance_bytes")),
+      answered ? count(shard.path("instances")) : "-",
+      answered ? bytes(shard.path("instance_bytes")) : "-",
       millis(shard.path("lag_ms"))
     };
   }
@@ -166,7 +172,7 @@ final class StatusText {
       text(rule.path("name")) + (rule.path("shadow").asBoolean() ? " (shadow)" : ""),
       count(rule.path("matches")),
       millis(rule.path("lag_ms")),
-      count(rule.path("instances")),
+      count(rule.path("instances")) + (rule.path("partial").asBoolean() ? " or more" : ""),
       counts(rule.path("instances_by_state")),
       counts(rule.path("instances_by_age"))
     };

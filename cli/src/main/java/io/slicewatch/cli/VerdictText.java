@@ -107,7 +107,7 @@ final class VerdictText {
               ? (entry.has("from") ? text(entry.path("from")) + " " : "")
                   + "-> "
                   + text(entry.path("to"))
-              : "";
+              : "(dropped)";
       String trace = entry.has("trace") ? " trace " + text(entry.path("trace")) : "";
       table.add(
           text(entry.path("time")), what, move, (pairs(entry.path("fields")) + trace).strip());

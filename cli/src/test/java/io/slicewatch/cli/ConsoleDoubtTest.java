@@ -92,6 +92,45 @@ class ConsoleDoubtTest {
   }
 
   @Test
+  void aViolationThatFollowsADropMarksThatStepAlone() {
+    post(
+        """
+        {'event':'close','account':'shut','lost':true}
+        {'event':'hold','account':'shut','hold':'on-shut','amount':1}
+        """);
+
+    open("alerts?rule=no_hold_on_closed_account&verdict=violation&text=shut");
+    page.locator("tbody a").click();
+
+    assertThat(page.locator(".timeline b")).hasText(new String[] {"close", "hold"});
+    assertThat(page.locator(".timeline li:has(.pill:text('dropped')) b")).hasText("close");
+    assertThat(page.getByText("not known yet whether")).isHidden();
+    Chromium.shoot(page, "dropped-step");
+
+    page.route("**/v1/verdicts/search*", Route::abort);
+    assertThat(page.getByText("not known yet whether this has since been withdrawn")).isVisible();
+  }
+
+  @Test
+  void lookUpByOneOfTwoKeysFindsADropAndClaimsNoMoreThanItKnows() {
+    post("{'event':'hold','account':'half','hold':'half','amount':1,'lost':true}");
+    String lookUp = "lookup?rule=holds_end_with_account&key=";
+
+    open(lookUp + "hold%3Dhalf");
+    assertThat(page.getByText("A gap may have changed this, for some account")).isVisible();
+    open(lookUp + "account%3Dhalf");
+    assertThat(page.getByText("A gap may have changed this, for some hold")).isVisible();
+    Chromium.shoot(page, "one-of-two-keys");
+
+    open(lookUp + "account%3Duntouched");
+    assertThat(page.getByText("A gap may have changed this")).isHidden();
+    assertThat(page.getByText("To tell for one, also give hold")).isVisible();
+    assertThat(page.getByText("It has ended")).isHidden();
+    open(lookUp + "account%3Duntouched&key=hold%3Duntouched");
+    assertThat(page.getByText("It has ended, or had not begun")).isVisible();
+  }
+
+  @Test
   void aPageWhoseNodeHangsIsMarkedUntilItAnswersAgain() {
     open("alerts");
     assertThat(page.locator("#pulse")).not().hasText("Connecting");

@@ -10,6 +10,7 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,12 @@ public interface GapHooks {
    * an instance. With none, the rows show it exactly. This changes nothing.
    */
   List<Verdict.Gap> gapsDoubting(int rule, Binding binding);
+
+  /**
+   * Whether a test holds for any binding with these keys whose doubt is stored, as after a drop
+   * with known keys. Only keys that some event of the rule has together are searched.
+   */
+  boolean anyCaseUnder(int rule, Binding part, Predicate<Binding> test);
 
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);

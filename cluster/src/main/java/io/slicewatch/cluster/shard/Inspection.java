@@ -4,6 +4,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.program.RuleVersion;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
  * @param problem what is wrong with the query, or ""
  * @param more whether the limit cut the list short
  * @param asOfNs how far the rule has been judged, or the greatest long if these keys lie elsewhere
- * @param gaps some of those that put the very binding asked for in doubt, instance or not
+ * @param gaps some of those that put a binding with these keys in doubt, instance or not
  */
 public record Inspection(
     boolean running,
@@ -64,6 +65,9 @@ public record Inspection(
     private static final long serialVersionUID = 1;
   }
 
+  /** Starts the problem of a copy that has no such rule. */
+  public static final String NO_SUCH_RULE = "there is no rule named ";
+
   private static final int MAX_INSTANCES = 1000;
 
   static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false, 0, List.of());
@@ -72,7 +76,7 @@ public record Inspection(
     List<RuleVersion> versions = engine.program().rulesNamed(query.rule);
     List<Found> found = new ArrayList<>();
     Set<Verdict.Gap> gaps = new LinkedHashSet<>();
-    String problem = versions.isEmpty() ? "there is no rule named " + query.rule : "";
+    String problem = versions.isEmpty() ? NO_SUCH_RULE + query.rule : "";
     boolean isUnderstood = false;
     long asOfNs = Long.MAX_VALUE;
     for (RuleVersion rule : versions.reversed()) {
@@ -85,6 +89,9 @@ public record Inspection(
           if (Arrays.binarySearch(rule.levels(), binding.mask()) >= 0) {
             gaps.addAll(engine.gaps().gapsDoubting(rule.index(), binding));
           }
+          if (binding.mask() != rule.fullMask()) {
+            gaps.addAll(doubtUnder(engine.gaps(), rule.index(), binding));
+          }
           collect(engine, rule, binding, Math.min(query.limit, MAX_INSTANCES), found);
         }
       } catch (IllegalArgumentException e) {
@@ -95,6 +102,13 @@ public record Inspection(
     }
     return new Inspection(
         true, isUnderstood ? "" : problem, found, false, asOfNs, List.copyOf(gaps));
+  }
+
+  /** The gaps of the first binding in doubt that is found under some of its keys. */
+  private static List<Verdict.Gap> doubtUnder(GapHooks doubts, int rule, Binding part) {
+    List<Verdict.Gap> gaps = new ArrayList<>();
+    doubts.anyCaseUnder(rule, part, binding -> gaps.addAll(doubts.gapsDoubting(rule, binding)));
+    return gaps;
   }
 
   private static void collect(

@@ -155,9 +155,9 @@ public final class BindingMap {
         && has(binding.project(mask));
   }
 
-  /** Whether any binding contains an event's. */
-  boolean hasContaining(Binding event) {
-    return has(event) || anyExtending(event, _ -> true);
+  /** Whether any binding that contains an event's passes a test, which must not change the map. */
+  boolean anyContaining(Binding event, Predicate<Binding> test) {
+    return (has(event) && test.test(event)) || anyExtending(event, test);
   }
 
   /** Returns the bindings that contain an event's binding, each after those inside it. */
@@ -170,10 +170,7 @@ public final class BindingMap {
 
   /** Visits those, in no fixed order. The visitor must not change the map. */
   public void forEachContaining(Binding event, Consumer<Binding> visitor) {
-    if (has(event)) {
-      visitor.accept(event);
-    }
-    anyExtending(
+    anyContaining(
         event,
         binding -> {
           visitor.accept(binding);

@@ -100,7 +100,7 @@ final class Cases {
 
   /** Whether an event matches any stored case, or may create a binding under one. */
   boolean concernEvent(Binding event) {
-    return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
+    return table.size() > 0 && (table.anyContaining(event, _ -> true) || isUnderCase(event));
   }
 
   boolean isUnderCase(Binding binding) {
@@ -213,7 +213,6 @@ final class Cases {
    * as if each gap were wider.
    */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
-
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null

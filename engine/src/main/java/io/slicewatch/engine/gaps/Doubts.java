@@ -375,13 +375,16 @@ public final class Doubts implements GapHooks {
   @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
-    if (tracker != null && engine.cutNs(rule) == Engine.ABANDONED) {
-      boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-      return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    if (tracker != null && engine.cutNs(rule) != Engine.ABANDONED) {
+      return Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
     }
-    return tracker == null
-        ? List.of()
-        : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
+    boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
+    return Explanations.describe(tracker != null && isInForce ? gapsOf(tracker) : List.of());
+  }
+
+  @Override
+  public boolean anyCaseUnder(int rule, Binding part, Predicate<Binding> test) {
+    return find(rule) instanceof Tracker tracker && tracker.cases.table.anyContaining(part, test);
   }
 
   @Override

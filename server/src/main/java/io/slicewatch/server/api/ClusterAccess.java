@@ -106,6 +106,15 @@ public final class ClusterAccess {
     return view;
   }
 
+  /** The view of a node that knows the rules. One that is starting would seem to have none. */
+  Reply.NodeView viewWithRules() {
+    Reply.NodeView view = view();
+    if (view.services() == null) {
+      throw HttpFailure.unavailable("this node does not know the rules yet: " + view.notReady());
+    }
+    return view;
+  }
+
   /** The newest map that this node has. */
   public ClusterMap map() {
     ClusterMap map = maps.get();

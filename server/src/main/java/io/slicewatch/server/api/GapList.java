@@ -68,7 +68,7 @@ final class GapList {
   /** Asks the lanes last, or a gap that has just opened would seem closed. */
   synchronized Result read() {
     boolean complete = follower.readOn(this::note);
-    RulesInForce rules = RulesInForce.of(cluster.view());
+    RulesInForce rules = RulesInForce.of(cluster.viewWithRules());
     List<LaneStatus> lanes = cluster.askLanes(new LaneMessage.Query(true), LaneStatus.class);
     Map<String, List<LaneStatus.SourceStatus>> open =
         lanes.stream()

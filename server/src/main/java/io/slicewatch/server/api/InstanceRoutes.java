@@ -53,14 +53,19 @@ final class InstanceRoutes {
   record Gap(
       String id, String source, @Nullable String from, @Nullable String until, String cause) {}
 
-  /** The doubt is that of the binding asked for, which may have no instance, or of one listed. */
+  /**
+   * The doubt is that of some binding with these keys, which may have no instance.
+   *
+   * @param missingKeys the rule's other parameters. With any, not all doubt can be found
+   */
   record Instances(
       String rule,
       List<Found> instances,
       boolean more,
       @Nullable String asOf,
       boolean inDoubt,
-      List<Gap> gaps) {}
+      List<Gap> gaps,
+      List<String> missingKeys) {}
 
   private static final int MAX_LIMIT = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -88,12 +93,19 @@ final class InstanceRoutes {
     if (limit == 0) {
       throw HttpFailure.badRequest("limit must be 1 or more");
     }
+    List<String> parameters =
+        RulesInForce.ruleSetOf(cluster.viewWithRules()).rules().stream()
+            .filter(inForce -> inForce.name().equals(rule))
+            .flatMap(inForce -> inForce.parameters().stream())
+            .toList();
     Map<String, Found> found = new TreeMap<>();
     long asOfNs = Long.MAX_VALUE;
     Set<Verdict.Gap> gaps = new LinkedHashSet<>();
     boolean more = false;
     for (Inspection answer : askEachRange(new Inspection.Query(rule, binding, limit))) {
-      if (!answer.problem().isEmpty()) {
+      if (answer.problem().startsWith(Inspection.NO_SUCH_RULE) && !parameters.isEmpty()) {
+        throw HttpFailure.unavailable("a shard has not started on this rule yet");
+      } else if (!answer.problem().isEmpty()) {
         throw HttpFailure.badRequest(answer.problem());
       }
       more |= answer.more();
@@ -114,7 +126,8 @@ final class InstanceRoutes {
             more || found.size() > limit,
             Words.time(asOfNs),
             !gaps.isEmpty(),
-            describe(gaps)));
+            describe(gaps),
+            parameters.stream().filter(name -> !binding.containsKey(name)).toList()));
   }
 
   /** Asks one copy of each range, and its twin where that one cannot answer. */
@@ -126,7 +139,7 @@ final class InstanceRoutes {
     Map<ShardCopy, CompletableFuture<Message>> asked = new HashMap<>();
     while (true) {
       List<ShardCopy> cover = Survey.cover(usable);
-      if (!coversAll(cover)) {
+      if (!Survey.coversAll(cover)) {
         throw HttpFailure.unavailable(
             "a range of keys has no copy that answers; see 'slicewatch status'");
       }
@@ -146,17 +159,6 @@ final class InstanceRoutes {
         return answers;
       }
     }
-  }
-
-  private static boolean coversAll(List<ShardCopy> cover) {
-    long next = 0;
-    for (ShardCopy copy : cover) {
-      if (Long.compareUnsigned(copy.firstPosition(), next) > 0) {
-        return false;
-      }
-      next = copy.lastPosition() + 1;
-    }
-    return !cover.isEmpty() && next == 0;
   }
 
   private static Found describe(Inspection.Found instance) {

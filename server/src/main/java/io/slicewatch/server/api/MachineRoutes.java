@@ -46,12 +46,15 @@ final class MachineRoutes {
 
   private Answer describe(Call call) {
     String name = Call.required(call.parameter("rule"), "rule");
-    Program program = RulesInForce.programOf(cluster.view());
+    Program program = RulesInForce.programOf(cluster.viewWithRules());
     Rule rule =
         program.latest().rules().stream()
             .filter(candidate -> candidate.name().equals(name))
             .findFirst()
-            .orElseThrow(() -> new HttpFailure(404, "no rule of this name is in force"));
+            .orElseThrow(() -> {
+              var _ = cluster.readyView();
+              return new HttpFailure(404, "no rule of this name is in force");
+            });
     List<Box> states =
         rule.states().stream()
             .map(state ->

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matches the events that it has matched since its shards last started
  * @param lagMs how far behind the cluster's time it has been judged
- * @param undeclaredTypes its event types that no source has declared
+ * @param undeclaredTypes its event types that are known to have no source
+ * @param partial whether its counts and lag leave out some range of keys
  */
 record RuleView(
     String name,
@@ -26,18 +28,36 @@ record RuleView(
     Map<String, Long> instancesByState,
     Map<String, Long> instancesByAge,
     @Nullable Long lagMs,
-    List<String> undeclaredTypes) {
+    List<String> undeclaredTypes,
+    boolean partial) {
 
   static List<RuleView> of(Survey survey, RulesInForce rules) {
+    List<ShardStatus> once = survey.oneCopyOfEachRange();
     Map<String, List<ShardStatus.RuleStatus>> byName =
-        survey.oneCopyOfEachRange().stream()
+        once.stream()
             .flatMap(shard -> shard.rules().stream())
             .collect(Collectors.groupingBy(ShardStatus.RuleStatus::rule));
-    Set<String> declared = declaredTypes(survey);
+    // A copy that is recovering lists no rule, and one that is behind lacks the newest.
+    Map<String, Long> rangesByRule =
+        once.stream()
+            .flatMap(shard -> shard.rules().stream().map(ShardStatus.RuleStatus::rule).distinct())
+            .collect(Collectors.groupingBy(rule -> rule, Collectors.counting()));
+    long ranges = survey.hasEveryRange() ? once.size() : Long.MAX_VALUE;
+    Predicate<String> hasNoSource = TypesInUse.hasNoSource(survey, rules);
     return rules.ruleSet().rules().stream()
-        .map(
-            rule -> of(rule, byName.getOrDefault(rule.name(), List.of()), declared, survey.nowNs()))
+        .map(rule ->
+            of(
+                rule,
+                byName.getOrDefault(rule.name(), List.of()),
+                rangesByRule.getOrDefault(rule.name(), 0L) < ranges,
+                hasNoSource,
+                survey.nowNs()))
         .toList();
+  }
+
+  /** Whether it is known to have no instance, and no match since its shards started. */
+  boolean lacksMatches() {
+    return !partial && matches == 0 && instances == 0;
   }
 
   static Set<String> declaredTypes(Survey survey) {
@@ -47,7 +67,7 @@ record RuleView(
   }
 
   private static RuleView of(
-      Rule rule, List<ShardStatus.RuleStatus> parts, Set<String> declared, long nowNs) {
+      Rule rule, List<ShardStatus.RuleStatus> parts, boolean partial, Predicate<String> hasNoSource, long nowNs) {
     Map<String, Long> byState = new LinkedHashMap<>();
     Map<String, Long> byAge = new LinkedHashMap<>();
     for (ShardStatus.RuleStatus part : parts) {
@@ -63,6 +83,7 @@ record RuleView(
         byState,
         byAge,
         Words.lagMs(nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
-        RulesInForce.typesOf(rule).stream().filter(type -> !declared.contains(type)).toList());
+        RulesInForce.typesOf(rule).stream().filter(hasNoSource).toList(),
+        partial);
   }
 }

@@ -12,6 +12,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.cluster.shard.ShardStatus;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to {@code GET /v1/status}.
  *
  * @param ready whether every lane accepts events
+ * @param partial which of "rules", "lanes" and "shards" this node could not learn in full
  * @param blindRules those that use the events of a source whose gap is open, and so report as
  *     suspects what that source could have averted
  * @param blindness for each of those, until when
@@ -39,6 +41,7 @@ record StatusReport(
     String cluster,
     int node,
     boolean ready,
+    List<String> partial,
     List<String> blindRules,
     List<BlindRule> blindness,
     @Nullable String time,
@@ -84,7 +87,8 @@ record StatusReport(
       @Nullable Integer sources,
       @Nullable Long accepted,
       @Nullable Long lagMs,
-      @Nullable String pressure) {}
+      @Nullable String pressure,
+      @Nullable String problem) {}
 
   record ShardRow(
       long id,
@@ -112,6 +116,7 @@ record StatusReport(
         node,
         survey.view().notReady() == null
             && map.lanes().stream().allMatch(lane -> survey.whyNotAccepting(lane) == null),
+        partsLeftOut(survey, ruleViews),
         blindness.stream().map(BlindRule::rule).toList(),
         blindness,
         Words.time(survey.nowNs()),
@@ -144,6 +149,22 @@ record StatusReport(
         sources,
         hotKeys(once),
         controller == null ? List.of() : controller.moves());
+  }
+
+  private static List<String> partsLeftOut(Survey survey, List<RuleView> rules) {
+    List<String> parts = new ArrayList<>();
+    if (survey.view().notReady() != null) {
+      parts.add("rules");
+    }
+    if (!survey.hasEveryLane()) {
+      parts.add("lanes");
+    }
+    if (!survey.hasEveryRange()
+        || survey.view().services() == null
+        || (!rules.isEmpty() && rules.stream().allMatch(RuleView::partial))) {
+      parts.add("shards");
+    }
+    return parts;
   }
 
   static <T> long sum(Collection<T> items, ToLongFunction<T> value) {
@@ -204,9 +225,10 @@ record StatusReport(
     long storedBytes = sum(copies, LogStatus::storedBytes);
     Segment open = chain.open();
     LaneStatus lane = survey.lanes().get(chain.id());
+    String problem = chain.id() == LogChain.VERDICTS ? null : survey.whyNotAccepting(chain);
     if (lane == null) {
       return new LogRow(
-          chain.id(), open.epoch(), open.holders(), led, storedBytes, null, null, null, null);
+          chain.id(), open.epoch(), open.holders(), led, storedBytes, null, null, null, null, problem);
     }
     return new LogRow(
         chain.id(),
@@ -217,7 +239,8 @@ record StatusReport(
         lane.openSources(),
         lane.accepted(),
         Words.lagMs(lane.nowNs(), lane.frontier().commonNs()),
-        Words.of(lane.pressure()));
+        Words.of(lane.pressure()),
+        problem);
   }
 
   private static ShardRow shardRow(Survey survey, ShardCopy copy) {

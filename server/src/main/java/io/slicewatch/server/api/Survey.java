@@ -42,6 +42,7 @@ record Survey(
     @Nullable ControllerStatus controller,
     Map<Integer, ProcessStatus> processes,
     Map<Integer, LaneStatus> lanes,
+    List<LaneMessage.Past> pasts,
     List<FeedMessage.Status> feeds,
     List<LogStatus> logs,
     Map<Long, ShardStatus> shards,
@@ -66,6 +67,7 @@ record Survey(
         .forEach(
             member -> ask.accept(ProcessStatus.address(member.id()), new ProcessStatus.Query()));
     map.lanes().forEach(lane -> ask.accept(lane.primary(), new LaneMessage.Query(false)));
+    map.lanes().forEach(lane -> ask.accept(lane.primary(), new LaneMessage.AskPast()));
     map.lanes().forEach(lane -> ask.accept(lane.primary(), new FeedMessage.Query()));
     for (LogChain log : map.logs()) {
       log.nodes().forEach(node -> ask.accept(Address.log(node, log.id()), new LogStatus.Query()));
@@ -87,6 +89,7 @@ record Survey(
     VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
     Map<Integer, LaneStatus> lanes = new TreeMap<>();
+    List<LaneMessage.Past> pasts = new ArrayList<>();
     List<FeedMessage.Status> feeds = new ArrayList<>();
     List<LogStatus> logs = new ArrayList<>();
     Map<Long, ShardStatus> shards = new TreeMap<>();
@@ -95,6 +98,7 @@ record Survey(
         case ControllerStatus status -> controller = status;
         case ProcessStatus status -> processes.put(question.to().node(), status);
         case LaneStatus status -> lanes.put(status.lane(), status);
+        case LaneMessage.Past past -> pasts.add(past);
         case FeedMessage.Status status -> feeds.add(status);
         case LogStatus status -> logs.add(status);
         case ShardStatus status -> shards.put(status.copy(), status);
@@ -110,6 +114,7 @@ record Survey(
         controller,
         processes,
         lanes,
+        pasts,
         feeds,
         logs,
         shards,
@@ -131,16 +136,37 @@ record Survey(
     return view.services() == null ? 0 : view.services().clock().nowNs();
   }
 
+  boolean hasEveryLane() {
+    return !lanes.isEmpty() && lanes.size() >= map.lanes().size();
+  }
+
+  /** Whether each position has a copy that answered. */
+  boolean hasEveryRange() {
+    return coversAll(answeringCover());
+  }
+
   /** One answer for each stretch of positions, so that sums count no twin twice. */
   List<ShardStatus> oneCopyOfEachRange() {
-    List<ShardCopy> furthestFirst =
+    return answeringCover().stream().map(copy -> requireNonNull(shards.get(copy.id()))).toList();
+  }
+
+  private List<ShardCopy> answeringCover() {
+    return cover(
         map.shards().stream()
             .filter(copy -> shards.containsKey(copy.id()))
             .sorted(Comparator.comparingLong(this::leastCutNs).reversed())
-            .toList();
-    return cover(furthestFirst).stream()
-        .map(copy -> requireNonNull(shards.get(copy.id())))
-        .toList();
+            .toList());
+  }
+
+  static boolean coversAll(List<ShardCopy> cover) {
+    long next = 0;
+    for (ShardCopy copy : cover) {
+      if (Long.compareUnsigned(copy.firstPosition(), next) > 0) {
+        return false;
+      }
+      next = copy.lastPosition() + 1;
+    }
+    return !cover.isEmpty() && next == 0;
   }
 
   private long leastCutNs(ShardCopy copy) {

@@ -131,7 +131,7 @@ final class Waits {
     for (RuleView rule : views) {
       if (!rule.undeclaredTypes().isEmpty()) {
         String never =
-            rule.matches() == 0 && rule.instances() == 0
+            rule.lacksMatches()
                 ? " has no match since its shards started:"
                 : ":";
         warnings.add(

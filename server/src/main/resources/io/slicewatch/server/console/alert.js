@@ -36,18 +36,24 @@ async function findSuccessor(verdict, after, signal) {
   return { successor, end };
 }
 
-/** A drop with known keys is a gap of its source: at its own time, or in its own verdict for its whole second. */
-const wasDropped = (step, verdict) => (verdict.gaps ?? []).some((gap) => gap.source === step.source
-  && (gap.from === step.time && gap.until === step.time || step.time === verdict.time && gap.until?.endsWith('.999999999Z')));
+/** A dropped event has no states, unless the verdict is its own. It is then the last step, and its whole second is the gap. */
+function wasDropped(step, verdict) {
+  const isOwnGap = (gap) => gap.source === step.source && gap.until?.endsWith('.999999999Z');
+  return !step.deadline && (!step.to || (step === verdict.evidence.at(-1) && !verdict.withdraws && (verdict.gaps ?? []).some(isOwnGap)));
+}
+
+const canBeSuperseded = (verdict) => verdict.suspect || verdict.verdict === 'violation';
 
 /** Says what kind of verdict this is, and what has become of it. */
-function standing(verdict, status, successor) {
+function standing(verdict, status, successor, isSearched) {
   const settled = status && isSettled(verdict, status);
   const next = (text) => h('a', { href: route('alert', { from: successor.cursor, id: successor.verdict.id }) }, text);
   return [
     successor && (verdict.suspect
       ? notice(['This suspect has been confirmed. ', next('See the violation')], 'bad')
       : notice(['This violation has been withdrawn: a late event could have averted it. ', next('See the withdrawal')], 'info')),
+    !isSearched && canBeSuperseded(verdict)
+      && notice(`It is not known yet whether this has since been ${verdict.suspect ? 'confirmed' : 'withdrawn'}.`),
     verdict.suspect && !successor && notice('A suspect is not a proven violation. The rule failed on the steps below, '
       + 'but missing events or another order could have saved it.'),
     verdict.withdraws && notice(['This takes back a violation. ',
@@ -100,19 +106,22 @@ export async function showAlert(page, query, signal) {
   let status, successor;
   let searchedTo = from;
   let isSearching = false;
+  let isSearched = false;
   function draw() {
     update(kind, verdictPill(verdict, Boolean(successor?.verdict.withdraws)));
-    update(notices, standing(verdict, status, successor));
+    update(notices, standing(verdict, status, successor, isSearched));
     update(gaps, verdict.gaps && card('The gaps that it hangs on', table(gapColumns(status), verdict.gaps)));
   }
   draw();
   watchStatus(async (latest) => {
     if (latest.askedAt > readAt) status = latest;
     draw();
-    if (successor || isSearching || !(verdict.suspect || verdict.verdict === 'violation')) return;
+    if (successor || isSearching || !canBeSuperseded(verdict)) return;
     isSearching = true;
     // A search that fails is made again with the next status.
-    ({ successor, end: searchedTo } = await findSuccessor(verdict, searchedTo, signal).catch(() => ({ end: searchedTo })));
+    const found = await findSuccessor(verdict, searchedTo, signal).catch(() => undefined);
+    if (found) ({ successor, end: searchedTo } = found);
+    isSearched = Boolean(found);
     isSearching = false;
     draw();
   }, signal);

@@ -38,7 +38,7 @@ async function request(path, query, patienceMs = 3 * PATIENCE_MS) {
     if (response.ok) return response;
     const { error } = await response.json().catch(() => ({ error: `The answer was HTTP ${response.status}` }));
     if (response.status !== 401 && !(token && response.status === 403)) {
-      throw Object.assign(new Error(error), { passing: response.status === 429 || response.status >= 500 });
+      throw Object.assign(new Error(error), { passing: response.status === 429 || response.status >= 500, isNotFound: response.status === 404 });
     }
     if (token === sessionStorage.getItem('token')) await signIn(token && error);
   }

@@ -66,6 +66,14 @@ export function table(columns, rows, rowAttributes = () => ({})) {
   return h('div', { class: 'scroll' }, h('table', {}, h('thead', {}, head), h('tbody', {}, rows.map(line))));
 }
 
+/** Fills a list of choices. The chosen one stays on offer, even if it is no longer among the names. */
+export function offer(select, blank, names, chosen) {
+  const values = [...new Set(['', ...names, chosen])];
+  if (select.length && values.join() === [...select.options].map((option) => option.value).join()) return;
+  select.replaceChildren(...values.map((value) => new Option(value || blank, value)));
+  select.value = chosen;
+}
+
 export const meter = (value, max) => h('progress', { value, max: Math.max(1, max) });
 
 export const count = (n) => (n === undefined ? '–' : Math.round(n).toLocaleString('en-US'));

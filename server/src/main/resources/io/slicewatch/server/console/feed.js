@@ -1,7 +1,7 @@
 // The list of verdicts, newest first. The node searches its log, so a filter finds every stored one.
 
 import { get, sleep, watchStatus } from './api.js';
-import { card, chips, count, dateAndClock, h, notice, pill, route, table, update, verdictPill } from './dom.js';
+import { card, chips, count, dateAndClock, h, notice, offer, pill, route, table, update, verdictPill } from './dom.js';
 import { Passers } from './passers.js';
 import { isSettled } from './settled.js';
 
@@ -169,13 +169,7 @@ export function showFeed(page, query, signal) {
   live.checked = isLive;
   page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live')), trouble, card('', list));
 
-  /** The chosen rule stays on offer, since its verdicts outlive it. */
-  function offerRules(inForce, chosen) {
-    const names = [...new Set(['', ...inForce, chosen])];
-    if (names.join() === [...rules.options].map((option) => option.value).join()) return;
-    rules.replaceChildren(...names.map((name) => new Option(name || 'All rules', name)));
-    rules.value = chosen;
-  }
+  const offerRules = (inForce, chosen) => offer(rules, 'All rules', inForce, chosen);
 
   /** The filter goes into the address, so that it can be shared and survives going back. */
   function search() {

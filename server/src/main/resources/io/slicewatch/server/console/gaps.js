@@ -1,12 +1,13 @@
 // The columns of a table of gaps.
 
 import { dateAndClock, h } from './dom.js';
-import { hasEnded } from './settled.js';
+import { hasEnded, isOpen } from './settled.js';
 
 function gapEnd(gap, status) {
   if (gap.until) return dateAndClock(gap.until);
   if (gap.cause !== 'silent' || !status) return 'not known then';
-  return hasEnded(gap, status) ? 'has ended since' : 'still open';
+  if (isOpen(gap, status)) return 'still open';
+  return hasEnded(gap, status) ? 'has ended since' : 'not known';
 }
 
 export const gapColumns = (status) => [

@@ -2,11 +2,12 @@
 
 import { watchStatus } from './api.js';
 import { bytes, card, chips, count, duration, h, meter, pill, route, table, update } from './dom.js';
+import { isPartial, partialNotices, total } from './partial.js';
 
 const SHOWN = 200;
 
 function nodeState(node, leader) {
-  if (!node.up) return pill('down', 'bad');
+  if (!node.up) return pill('not answering', 'bad');
   return [pill(node.draining ? 'draining' : 'up', node.draining ? 'warn' : 'good'), node.voter && pill(node.id === leader ? 'leader' : 'voter')];
 }
 
@@ -17,13 +18,17 @@ const nodeColumns = (leader) => [
   ['Memory', (node) => [meter(node.resident_bytes ?? 0, node.memory_limit_bytes), bytes(node.resident_bytes)]],
   ['Disk', (node) => bytes(node.disk_used_bytes), true],
   ['Shards', (node) => node.shards, true],
-  ['Instances', (node) => count(node.instances), true],
+  ['Instances', (node) => count(node.up ? node.instances : undefined), true],
   ['Connections', (node) => count(node.connections), true],
 ];
 
-function laneState(lane) {
-  if (!lane.answering) return pill('not answering', 'bad');
-  return lane.pressure === 'none' ? pill('accepting', 'good') : pill(`backpressure: ${lane.pressure}`, 'warn');
+const laneState = (lane) => (lane.problem ? pill(lane.problem.replace(/^is /, ''), 'bad') : pill('accepting', 'good'));
+
+const isSilent = (shard) => shard.phase === 'not answering';
+
+function shardState(shard) {
+  if (isSilent(shard)) return pill(shard.phase, 'bad');
+  return pill(shard.phase, shard.live && shard.phase === 'running' ? 'good' : 'info');
 }
 
 const LANES = [
@@ -38,8 +43,8 @@ const LANES = [
 const SHARDS = [
   ['From position', (shard) => h('code', {}, shard.first.slice(0, 10))],
   ['Node', (shard) => shard.node],
-  ['State', (shard) => pill(shard.phase, shard.live ? 'good' : 'info')],
-  ['Instances', (shard) => count(shard.instances), true],
+  ['State', shardState],
+  ['Instances', (shard) => count(isSilent(shard) ? undefined : shard.instances), true],
   ['Lag', (shard) => duration(shard.lag_ms), true],
 ];
 
@@ -69,10 +74,13 @@ function listed(title, columns, rows) {
 export function showHealth(page, query, signal) {
   watchStatus((status) => update(page, h('div', {},
     h('div', { class: 'bar' }, h('h1', {}, 'Cluster'), h('code', { class: 'muted' }, status.cluster)),
+    status.partial.length > 0 && card('Part of the cluster is left out', partialNotices(status)),
     h('div', { class: 'tiles' },
-      tile('Events a second', count(status.rate)), tile('Live instances', count(status.instances)),
-      tile('Sources', count(status.open_sources)), tile('Lag', duration(status.lag_ms)),
-      tile('Nodes up', `${status.nodes.filter((node) => node.up).length} of ${status.nodes.length}`)),
+      tile('Events a second', count(status.rate)),
+      tile('Live instances', total(status.instances, isPartial(status, 'shards'))),
+      tile('Sources', total(status.open_sources, isPartial(status, 'lanes'))),
+      tile('Lag', total(status.lag_ms, isPartial(status, 'shards'), duration)),
+      tile('Nodes answering', status.nodes.length ? `${status.nodes.filter((node) => node.up).length} of ${status.nodes.length}` : 'not known')),
     status.blind_rules.length > 0 && card('Blind rules',
       h('p', { class: 'notice bad' }, 'A silent source can hide violations of these rules. They show as suspects meanwhile.'),
       table(BLIND_RULES, status.blindness.slice(0, SHOWN))),

@@ -1,7 +1,7 @@
 // Finds live instances by their keys.
 
 import { get, watchStatus } from './api.js';
-import { card, chips, dateAndClock, h, notice, pill, route, table, update } from './dom.js';
+import { card, chips, dateAndClock, h, notice, offer, pill, route, table, update } from './dom.js';
 import { gapColumns } from './gaps.js';
 import { timeline } from './timeline.js';
 
@@ -19,12 +19,15 @@ function describe(instance) {
 }
 
 function results(found) {
-  const none = found.in_doubt ? 'The accepted events leave no live instance with these keys.' : 'No live instance has these keys. It has ended, or had not begun by then.';
+  const missing = found.missing_keys.join(' and ');
+  const none = found.in_doubt || missing ? 'The accepted events leave no live instance with these keys.' : 'No live instance has these keys. It has ended, or had not begun by then.';
   return [
-    notice(found.as_of ? ['The rule has been judged up to ', dateAndClock(found.as_of), ' UTC. Later events do not show yet.'] : 'The rule has judged nothing yet.'),
+    notice(found.as_of ? ['The rule has been judged up to ', dateAndClock(found.as_of), ' UTC. Later events do not show yet.'] : 'The rule is not judging these keys now.'),
     found.instances.map(describe),
     !found.instances.length && found.as_of && card('', notice(none)),
-    found.in_doubt && card('In doubt', notice('A gap may have changed this.', 'warn'), table(gapColumns(), found.gaps)),
+    found.in_doubt && card('In doubt',
+      notice(`A gap may have changed this${missing && `, for some ${missing}`}.`, 'warn'), table(gapColumns(), found.gaps)),
+    missing && notice(`A gap may hide other instances. To tell for one, also give ${missing}.`),
     found.more && notice('There are more. Give another key to narrow them down.'),
   ];
 }
@@ -43,9 +46,7 @@ export async function showLookup(page, query, signal) {
     location.hash = route('lookup', { rule: rules.value });
   }
   watchStatus((status) => {
-    if (rules.length) return;
-    rules.append(new Option('Choose a rule', ''), ...status.rules.map((each) => new Option(each.name)));
-    rules.value = rule ?? '';
+    offer(rules, 'Choose a rule', status.rules.map((each) => each.name), rule ?? '');
   }, signal);
   if (!rule) return page.append(card('', notice('Choose a rule, and give a key, to see its live state and deadline.')));
 
@@ -65,8 +66,11 @@ export async function showLookup(page, query, signal) {
   const look = () => get('/v1/instances', [['rule', rule], ...keys.map((key) => ['key', key])]);
   const list = h('div');
   update(list, results(await look()));
-  page.append(list);
+  const trouble = h('div', { role: 'status' });
+  page.append(trouble, list);
   if (keys.some((key) => /=\s|\s$/.test(key))) page.append(notice('A key here starts or ends with a blank, which counts as part of it.', 'warn'));
-  // What is shown says how old it is, so a look that fails can wait for the next.
-  watchStatus(() => look().then((found) => update(list, results(found)), () => {}), signal);
+  watchStatus(() => look().then((found) => {
+    update(list, results(found));
+    update(trouble);
+  }, (error) => update(trouble, notice(`This may be out of date: ${error.message}`, 'bad'))), signal);
 }

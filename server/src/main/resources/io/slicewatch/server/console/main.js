@@ -34,7 +34,8 @@ async function navigate() {
     await PAGES.get(name)(page, new URLSearchParams(query), signal);
   } catch (error) {
     page.append(notice(error.message, 'bad'));
-    if (error.passing) await sleep(2000).then(() => signal.aborted || navigate());
+    // A rule that is not in force may be applied later.
+    if (error.passing || error.isNotFound) await sleep(2000).then(() => signal.aborted || navigate());
   }
 }
 
@@ -50,6 +51,7 @@ watchStatus((status) => {
   else if (status.blind_rules.length) pulse(`Blind rules (${status.blind_rules.length})`, 'bad');
   else if (status.waits.length) pulse(`Waiting (${status.waits.length})`, 'warn');
   else if (status.nodes.some((node) => !node.up)) pulse('A node is down', 'warn');
+  else if (status.partial.length) pulse('Partly unknown', 'warn');
   else if (status.warnings.length) pulse(`Warnings (${status.warnings.length})`, 'warn');
   else pulse(status.lag_ms === undefined ? 'Healthy' : `Healthy, ${duration(status.lag_ms)} behind`, 'good');
 });

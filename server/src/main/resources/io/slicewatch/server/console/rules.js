@@ -3,6 +3,7 @@
 import { get, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
 import { card, chips, count, duration, h, notice, pill, route, table, update } from './dom.js';
+import { isPartial, partialNotices, total } from './partial.js';
 
 const SHOWN = 300;
 
@@ -14,7 +15,8 @@ const withBlindness = (rule, status) => ({ ...rule, isBlind: status.blind_rules.
 function flags(rule) {
   return [
     rule.isBlind && pill('blind', 'bad'),
-    rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
+    rule.partial && pill('partly counted', 'warn'),
+    !rule.partial && rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
     rule.undeclared_types.length > 0 && pill(`no source declares ${rule.undeclared_types.join(', ')}`, 'warn'),
     rule.shadow && pill('shadow'),
   ].filter(Boolean);
@@ -23,13 +25,13 @@ function flags(rule) {
 const COLUMNS = [
   ['Rule', (rule) => [h('a', { href: route('rule', { name: rule.name }) }, rule.name), flags(rule), h('div', { class: 'muted' }, rule.about)]],
   ['By state', (rule) => counted(rule.instances_by_state)],
-  ['Instances', (rule) => count(rule.instances), true],
-  ['Matches', (rule) => count(rule.matches), true],
-  ['Lag', (rule) => duration(rule.lag_ms), true],
+  ['Instances', (rule) => total(rule.instances, rule.partial), true],
+  ['Matches', (rule) => total(rule.matches, rule.partial), true],
+  ['Lag', (rule) => total(rule.lag_ms, rule.partial, duration), true],
 ];
 
 export function showRules(page, query, signal) {
-  let rules = [];
+  let status;
   const list = h('div');
   const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Name', input: filter });
   text.value = query.get('text') ?? '';
@@ -41,20 +43,27 @@ export function showRules(page, query, signal) {
   }
 
   function draw() {
+    if (!status) return;
+    const rules = status.rules.map((rule) => withBlindness(rule, status));
+    if (!rules.length) {
+      return update(list, isPartial(status, 'rules') ? partialNotices(status)[0] : notice('No rules yet. Load some with "slicewatch rules apply".'));
+    }
     const found = rules.filter((rule) => rule.name.toLowerCase().includes(text.value.trim().toLowerCase()));
     found.sort((a, b) => flags(b).length - flags(a).length);
     update(list,
-      rules.length ? table(COLUMNS, found.slice(0, SHOWN), (rule) => ({ 'data-key': rule.name })) : notice('No rules yet. Load some with "slicewatch rules apply".'),
+      partialNotices(status),
+      table(COLUMNS, found.slice(0, SHOWN), (rule) => ({ 'data-key': rule.name })),
       h('footer', {}, `${count(Math.min(found.length, SHOWN))} of ${count(rules.length)}. Matches are counted since each shard last started or moved.`));
   }
-  watchStatus((status) => {
-    rules = status.rules.map((rule) => withBlindness(rule, status));
+  watchStatus((latest) => {
+    status = latest;
     draw();
   }, signal);
 }
 
 export async function showRule(page, query, signal) {
   const machine = await get('/v1/machine', { rule: query.get('name') });
+  const readAt = performance.now();
   const facts = h('p', { class: 'facts' });
   const body = h('div', { class: 'pair' });
   let drawn;
@@ -72,8 +81,8 @@ export async function showRule(page, query, signal) {
     body);
   watchStatus((status) => {
     const rule = status.rules.find((each) => each.name === machine.name);
-    if (rule) update(facts, `${count(rule.instances)} instances`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
-    else update(facts, notice('This rule is no longer in force.', 'warn'));
+    if (rule) update(facts, `Instances: ${total(rule.instances, rule.partial)}`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
+    else update(facts, isPartial(status, 'rules') ? partialNotices(status)[0] : status.askedAt > readAt && notice('This rule is no longer in force.', 'warn'));
     if (rule) get('/v1/machine', { rule: machine.name }).then(draw, () => {});
   }, signal);
 }

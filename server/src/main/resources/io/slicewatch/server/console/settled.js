@@ -3,10 +3,11 @@
 /** A lane lists at most this many sources in the status. */
 const SOURCES_A_LANE = 200;
 
+export const isOpen = (gap, status) => status.sources.some((source) => source.gap === gap.id && source.state !== 'dismissed');
+
 /** Whether a gap that was open is known to have ended. The status must be newer than the verdict. */
 export function hasEnded(gap, status) {
-  return status.ready && status.sources.length < SOURCES_A_LANE
-    && !status.sources.some((source) => source.gap === gap.id && source.state !== 'dismissed');
+  return status.ready && status.sources.length < SOURCES_A_LANE && !isOpen(gap, status);
 }
 
 /** Whether the verdict waited for silent sources, and none of their gaps is still open. */
