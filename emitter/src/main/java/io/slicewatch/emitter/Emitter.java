@@ -3,11 +3,14 @@ package io.slicewatch.emitter;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -34,6 +37,7 @@ public final class Emitter implements AutoCloseable {
   private final Session session;
   private final Recorder recorder;
   private final boolean ownTimes;
+  private final AtomicBoolean isEnding = new AtomicBoolean();
 
   /** For each thread, since one must not use up the news of another's gap. */
   private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
@@ -61,15 +65,31 @@ public final class Emitter implements AutoCloseable {
 
   /**
    * Returns a causal tag. An event in any process that is emitted {@link Event#after} it is ordered
-   * after every event that this emitter has finished emitting. {@link CausalTag} gives it as text.
+   * after every event that this emitter has finished emitting. To send it to another process, or to
+   * keep it, use its {@linkplain CausalTag text}.
    */
   public long tag() {
-    return session.clock().tag();
+    long giver = session.clock().giver();
+    return RecentTags.OF_PROCESS.remember(session.clock().tag(), giver);
   }
 
-  /** Returns a {@link #tag} that also follows another, for passing on a tag that was received. */
+  /** Returns a {@link #tag} as text, for a header, a message or a table. */
+  public String tagAsText() {
+    long giver = session.clock().giver();
+    return Tags.format(new Tag(session.clock().tag(), giver));
+  }
+
+  /**
+   * Returns a {@link #tag} that also follows another, for passing on a tag that was received. A tag
+   * proves the order of only one source's events, so that one is kept if these need no proof.
+   */
   public long tagAfter(long received) {
-    return session.clock().tagAfter(received, session.ring().activity());
+    if (received > 0 && session.clock().isQuietBefore(received, session.ring().activity())) {
+      return received;
+    }
+    long own = tag();
+    RecentTags recent = RecentTags.OF_PROCESS;
+    return recent.timeOf(received) > recent.timeOf(own) ? received : own;
   }
 
   /**
@@ -151,14 +171,36 @@ public final class Emitter implements AutoCloseable {
   /**
    * Takes no more events, and waits for the cluster to answer for the rest and close the source. If
    * the wait ends first, that goes on in the background, or in whichever process adopts the spool.
+   *
+   * <p>For a bridge this says that nothing more is to come. See {@link #pause}.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(recorder.close(), limit);
+    return awaitDelivery(end(true), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return recorder.close().thenApply(judge());
+    return end(true).thenApply(judge());
+  }
+
+  /**
+   * Like {@link #close(Duration)}, but rules go on waiting for a bridge until another of its name
+   * takes over. A bridge does this by itself when its process ends. A later close changes nothing.
+   */
+  public Delivery pause(Duration limit) {
+    return awaitDelivery(end(false), limit);
+  }
+
+  /** Like {@link #pause}, with no limit. It completes on the thread that sends. */
+  public CompletableFuture<Delivery> pauseAsync() {
+    return end(false).thenApply(judge());
+  }
+
+  private CompletableFuture<Totals> end(boolean forGood) {
+    if (isEnding.compareAndSet(false, true) && forGood) {
+      session.expectNoSuccessor();
+    }
+    return recorder.close();
   }
 
   public EmitterStats stats() {

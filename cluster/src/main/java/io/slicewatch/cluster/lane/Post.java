@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,13 +58,8 @@ public record Post(
    * @param earliestNs the last moment at which the node knows that it had not arrived
    * @param readNs when the node read it
    * @param errorNs how wrong the node's clock may have been about both
-   * @param uploadNs for how long after {@code earliestNs} its client was still sending it
    */
-  public record Arrival(long earliestNs, long readNs, long errorNs, long uploadNs) {
-    public Arrival(long earliestNs, long readNs, long errorNs) {
-      this(earliestNs, readNs, errorNs, 0);
-    }
-  }
+  public record Arrival(long earliestNs, long readNs, long errorNs) {}
 
   /**
    * The incarnation and numbers that a node lends to the events of one post after another, so that
@@ -128,9 +125,15 @@ public record Post(
    * @param errorNs how wrong they may be, either way
    * @param promiseNs a time that all of its later events are later than, or {@link #ABSENT}
    * @param types those that it says it has, or null for all that are ever declared
+   * @param pauses whether it stops here, and leaves the rest to a successor. See {@link Bridges}
    */
   public record OwnTimes(
-      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types, boolean pauses) {
+    /** For a source that does not pause. */
+    public OwnTimes(long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+      this(errorNs, promiseNs, closes, types, false);
+    }
+
     /** For a source that has just the types of its posts. */
     public OwnTimes(long errorNs, long promiseNs, boolean closes) {
       this(errorNs, promiseNs, closes, List.of());
@@ -180,7 +183,8 @@ public record Post(
     "lost",
     "traceOffset",
     "offset",
-    "length"
+    "length",
+    "tagGiver"
   })
   public record Line(
       int number,
@@ -190,7 +194,21 @@ public record Post(
       boolean lost,
       int traceOffset,
       int offset,
-      int length) {}
+      int length,
+      long tagGiver) {
+    /** An event with no tag, or one that is only a time. */
+    public Line(
+        int number,
+        int schema,
+        long timeNs,
+        long tagNs,
+        boolean lost,
+        int traceOffset,
+        int offset,
+        int length) {
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+    }
+  }
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
     return new Post(schemas, newParts, values, newArrival, relay, loan);
@@ -229,14 +247,14 @@ public record Post(
    * @param repeated the events that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
-   * @param tagNs a signed causal tag for what follows these events
+   * @param tag a causal tag for what follows these events
    * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */
   public record Taken(
       int repeated,
       boolean repeatsMayBeRefused,
       Map<Integer, DropReason> refused,
-      long tagNs,
+      Tag tag,
       long answerAtNs)
       implements LaneMessage {}
 

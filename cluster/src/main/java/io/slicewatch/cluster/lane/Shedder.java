@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -105,6 +106,7 @@ final class Shedder {
 
   private boolean canMove(Source source) {
     return source.session != null
+        && source.kind == SourceKind.PLAIN
         && source.phase == Note.Phase.WATCHED
         && (source.visit == 0 || clock.nowNs() - source.greetedNs > SETTLING_NS);
   }

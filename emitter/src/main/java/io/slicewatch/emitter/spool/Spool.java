@@ -6,6 +6,7 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
@@ -38,7 +39,7 @@ public final class Spool {
    */
   static final int LEAST_CHUNKS = 2;
 
-  private static final int MAGIC = 0x53575302;
+  private static final int MAGIC = 0x53575303;
   private static final int V1_MAGIC = 0x53575301;
   private static final int CHECKSUM = 4;
   private static final int HEAD = 8;
@@ -50,8 +51,11 @@ public final class Spool {
   private static final int EARLIEST = 56;
   private static final int OWN_ERROR = 64;
   private static final int ANCHOR = 72;
+  private static final int KIND = 80;
+  private static final int CLOSED_FOR_GOOD = 88;
   private static final int CONSTANTS = 256;
   private static final int SIZES_BYTES = 24;
+  private static final List<SourceKind> KINDS = List.of(SourceKind.values());
   private static final byte[] ZEROS = new byte[SpoolLayout.MIN_CHUNK_BYTES];
 
   final ByteBuffer buffer;
@@ -113,7 +117,7 @@ public final class Spool {
   public static Spool open(SpoolMemory memory) {
     ByteBuffer in = memory.buffer().duplicate().order(ByteOrder.BIG_ENDIAN);
     int magic = in.capacity() < PAGE_BYTES ? 0 : Words.getInt(in, 0);
-    boolean readable = magic == MAGIC || magic == V1_MAGIC;
+    boolean readable = isReadable(magic);
     if (!readable && magic >>> 8 == MAGIC >>> 8) {
       throw new UnsupportedOperationException("a spool of version " + (magic & 0xFF));
     }
@@ -180,7 +184,7 @@ public final class Spool {
   public static boolean isOfAnotherCluster(byte[] start, String clusterId) {
     ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.nativeOrder());
     return start.length >= LANE + Long.BYTES
-        && (header.getInt(0) == MAGIC || header.getInt(0) == V1_MAGIC)
+        && isReadable(header.getInt(0))
         && Visits.of(header.getLong(LANE)).lane() != NO_LANE
         && header.getLong(CLUSTER) != fingerprint(clusterId);
   }
@@ -236,6 +240,10 @@ public final class Spool {
     return monotonicNs - Long.signum(monotonicNs) * Protocol.driftNs(monotonicNs);
   }
 
+  private static boolean isReadable(int magic) {
+    return magic >= V1_MAGIC && magic <= MAGIC;
+  }
+
   /** Returns whether records have origins and bounds, as they do from version 2 on. */
   public boolean hasOrigins() {
     return hasOrigins;
@@ -248,6 +256,26 @@ public final class Spool {
 
   public void setOwnError(long errorNs) {
     Words.publishLong(buffer, OWN_ERROR, errorNs);
+  }
+
+  /** Returns the kind of source. Spools of earlier releases have zeros there, and are plain. */
+  public SourceKind kind() {
+    long kind = Words.getLong(buffer, KIND);
+    return kind >= 0 && kind < KINDS.size() ? KINDS.get((int) kind) : SourceKind.PLAIN;
+  }
+
+  public void setKind(SourceKind kind) {
+    Words.publishLong(buffer, KIND, KINDS.indexOf(kind));
+  }
+
+  /** Returns whether the source's end is only a pause, whichever process brings it about. */
+  public boolean endsInPause() {
+    return kind().isBridge() && Words.getLong(buffer, CLOSED_FOR_GOOD) == 0;
+  }
+
+  /** Records that the application has closed the source, so that no successor is waited for. */
+  public void closeForGood() {
+    Words.publishLong(buffer, CLOSED_FOR_GOOD, 1);
   }
 
   /** Records that no event of the source will be earlier than this. */
