@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,7 @@ public final class PostDesk implements Actor {
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
   private final Set<String> announced = new HashSet<>();
+  private final Map<String, Long> announcedDelaysNs = new HashMap<>();
   private final Map<Integer, KeptOut> unloggedByLane = new HashMap<>();
   private ClusterMap map;
   private long nextId;
@@ -309,7 +311,8 @@ public final class PostDesk implements Actor {
     Post post = submit.post();
     if (first.numbering() != Post.Numbering.CLIENT) {
       Post.Loan had = before == null ? null : before.forward.post().loan();
-      Post.Loan loan = had != null ? had : borrow(arrival.earliestNs());
+      Post.Loan loan =
+          had != null ? had : borrow(Math.min(arrival.earliestNs(), post.earliestBatchedNs()));
       post = post.with(loan);
       if (first.numbering() == Post.Numbering.NODE) {
         parts =
@@ -321,6 +324,7 @@ public final class PostDesk implements Actor {
     post = post.with(parts, timedByArrival ? arrival : null);
     if (timedByArrival && !submit.refused()) {
       announce(post.schemas());
+      announceDelays(post.delayNsByType());
     }
     Open sent =
         new Open(
@@ -377,6 +381,7 @@ public final class PostDesk implements Actor {
     if (clock.nowNs() - announcedSinceNs > ANNOUNCE_EVERY_NS) {
       announcedSinceNs = clock.nowNs();
       announced.clear();
+      announcedDelaysNs.clear();
     }
     Set<String> fresh = new HashSet<>();
     schemas.stream().map(EventSchema::name).filter(announced::add).forEach(fresh::add);
@@ -393,15 +398,24 @@ public final class PostDesk implements Actor {
     postLanes().forEach(lane -> context.send(lane.primary(), new Post.Expect(types)));
   }
 
-  /** A source's lane must never change, so it is one of those that the cluster began with. */
+  /** The next sender of these types may have any of those lanes. */
+  private void announceDelays(Map<String, Long> delayNsByType) {
+    Map<String, Long> longer = new TreeMap<>(delayNsByType);
+    longer
+        .entrySet()
+        .removeIf(each -> each.getValue() <= announcedDelaysNs.getOrDefault(each.getKey(), -1L));
+    if (!longer.isEmpty()) {
+      announcedDelaysNs.putAll(longer);
+      postLanes().forEach(lane -> context.send(lane.primary(), new Post.ExpectDelays(longer)));
+    }
+  }
+
   private List<LogChain> postLanes() {
-    List<LogChain> lanes = map.lanes();
-    return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
+    return HomeLanes.all(map);
   }
 
   private LogChain laneOf(long hash) {
-    List<LogChain> lanes = postLanes();
-    return lanes.get(Math.floorMod(hash, lanes.size()));
+    return HomeLanes.of(map, hash);
   }
 
   private void send(Open post, long pauseNs) {
@@ -495,7 +509,8 @@ public final class PostDesk implements Actor {
   private void giveBack(Post post, Post.Taken taken) {
     Post.Loan loan = post.loan();
     if (loan != null && taken.refused().isEmpty() && !taken.repeatsMayBeRefused()) {
-      long afterNs = Math.max(loan.afterNs(), taken.tag().timeNs());
+      long errorNs = post.batching() == null ? 0 : post.batching().errorNs();
+      long afterNs = Math.max(loan.afterNs(), taken.tag().timeNs() + errorNs);
       spareLoans.addFirst(
           new Post.Loan(loan.incarnation(), loan.firstSequence() + post.size(), afterNs));
       if (spareLoans.size() > MAX_SPARE_LOANS) {
