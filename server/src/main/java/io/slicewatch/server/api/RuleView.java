@@ -67,7 +67,11 @@ record RuleView(
   }
 
   private static RuleView of(
-      Rule rule, List<ShardStatus.RuleStatus> parts, boolean partial, Predicate<String> hasNoSource, long nowNs) {
+      Rule rule,
+      List<ShardStatus.RuleStatus> parts,
+      boolean partial,
+      Predicate<String> hasNoSource,
+      long nowNs) {
     Map<String, Long> byState = new LinkedHashMap<>();
     Map<String, Long> byAge = new LinkedHashMap<>();
     for (ShardStatus.RuleStatus part : parts) {

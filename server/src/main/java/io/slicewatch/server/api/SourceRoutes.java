@@ -44,7 +44,8 @@ final class SourceRoutes {
 
   private Answer list() {
     List<LaneStatus> lanes = cluster.askLanes(new LaneMessage.Query(true), LaneStatus.class);
-    return Answer.json(Map.of("sources", SourceView.of(lanes, RulesInForce.of(cluster.viewWithRules()))));
+    return Answer.json(
+        Map.of("sources", SourceView.of(lanes, RulesInForce.of(cluster.viewWithRules()))));
   }
 
   private Answer retire(Retire retire) {

@@ -228,7 +228,16 @@ record StatusReport(
     String problem = chain.id() == LogChain.VERDICTS ? null : survey.whyNotAccepting(chain);
     if (lane == null) {
       return new LogRow(
-          chain.id(), open.epoch(), open.holders(), led, storedBytes, null, null, null, null, problem);
+          chain.id(),
+          open.epoch(),
+          open.holders(),
+          led,
+          storedBytes,
+          null,
+          null,
+          null,
+          null,
+          problem);
     }
     return new LogRow(
         chain.id(),

@@ -22,7 +22,8 @@ final class TypesInUse {
     Map<String, Long> firstUseNs = new HashMap<>();
     survey
         .pasts()
-        .forEach(past -> past.firstUseNs().forEach((type, ns) -> firstUseNs.merge(type, ns, Math::min)));
+        .forEach(
+            past -> past.firstUseNs().forEach((type, ns) -> firstUseNs.merge(type, ns, Math::min)));
     Set<String> inUse = RuleView.declaredTypes(survey);
     inUse.addAll(PastTypes.of(firstUseNs, RulesInForce.programOf(survey.view()), rules.ruleSet()));
     return type -> !inUse.contains(type);

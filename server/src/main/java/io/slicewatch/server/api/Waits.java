@@ -130,10 +130,7 @@ final class Waits {
     }
     for (RuleView rule : views) {
       if (!rule.undeclaredTypes().isEmpty()) {
-        String never =
-            rule.lacksMatches()
-                ? " has no match since its shards started:"
-                : ":";
+        String never = rule.lacksMatches() ? " has no match since its shards started:" : ":";
         warnings.add(
             "rule "
                 + rule.name()
