@@ -371,7 +371,8 @@ public final class Doubts implements GapHooks {
 
   @Override
   public boolean anyCaseUnder(int rule, Binding part, Predicate<Binding> test) {
-    return find(rule) instanceof Tracker tracker && tracker.cases.table.anyContaining(part, test);
+    Tracker tracker = find(rule);
+    return tracker != null && tracker.cases.table.anyContaining(part, test);
   }
 
   @Override
