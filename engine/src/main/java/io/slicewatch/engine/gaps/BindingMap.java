@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BindingMap {
   static final long UNCHOSEN = Long.MAX_VALUE;
+  static final Fingerprint WHOLE_VALUE =
+      (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value);
 
   private static final int LEAST_CAPACITY = 16;
   private static final int LEAST_SPARE_BYTES = 4096;
@@ -48,7 +50,7 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
+    this(room, program, partMasks, WHOLE_VALUE);
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
@@ -83,7 +85,7 @@ public final class BindingMap {
     return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
   }
 
-  private int partCount() {
+  int partCount() {
     int parts = 0;
     for (int count : countByPartMask) {
       parts += count;
@@ -185,7 +187,7 @@ public final class BindingMap {
    * @param rank gives an entry's place in the order, or {@link #UNCHOSEN}
    */
   Stream<Binding> choose(ToLongBiFunction<Binding, byte[]> rank) {
-    BindingMap chosen = new BindingMap(room, keyHasher, new int[0], (_, _, _) -> 0);
+    BindingMap chosen = newScratch();
     forEach((binding, value, _) -> {
       long place = rank.applyAsLong(binding, value);
       if (place != UNCHOSEN) {
@@ -193,6 +195,11 @@ public final class BindingMap {
       }
     });
     return Stream.generate(chosen::takeFirst).limit(chosen.size());
+  }
+
+  /** Returns an empty map in the same room, with no digest and no index of parts. */
+  BindingMap newScratch() {
+    return new BindingMap(room, keyHasher, new int[0], (_, _, _) -> 0);
   }
 
   private Binding takeFirst() {

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Tallyfin;
@@ -59,6 +60,47 @@ class StoredDoubtTest {
       0WV84voYAAEBBARE5U0EAMpOz3bi+hiAkN/ASlcBgqTl+PvvHsk+X6Y9485kUgCuWiN54voYAAABctzFbQOBnsZO
       AAAAAAEBawRoZWxkBGxhdGUCgJDfwEoBcwF0AAFhA2FwcAAAAAF0BGRvbmUBAQFiAAAA
       """;
+
+  /** The chunks of a snapshot with a held-back violation, and a note of an ended instance. */
+  private static final String FOURTH_FORMAT =
+      """
+      BQAAAAAAAAAAAAAAAAAAAAAAAP//////////AYCg3rznnvH6MdRq3gMAAAAA,
+      BQQBygEAA4GABBUEROVNYEagS/ozxR91JJf+LKiwAM2lAQCU6Qp34voYCADKTs924voYgKjWuQeNAQJ1H8Uz+kug
+      Rs0AsKgs/pckAJTpCnfi+hgAAAFyt4YWeii5CpsAAAAAAQFrBGhlbGQPb3BlbiBhZnRlciBsb2NrAoCo1rkHBXN0
+      YXJ0CWZvcmJpZGRlbgAEbG9jawNhcHAAAAAJZm9yYmlkZGVuCWZvcmJpZGRlbgAEb3BlbgNhcHABAWsEaGVsZAAA
+      AAGUOJwLMfsY1UQUmQAAAAA=,
+      BQQCLAAEAQUFOXNONBoBAQBehEZ34voYACgfgnfi+hgAuBhtvOL6GAC4GG284voYQhyqbAAAAAA=,
+      BQMDhQOCAgQAATkCABj64naTtAAAAAAAAAAAAAcAAAAEZ29uZQAAAAIAAAAGdW5sb2NrAAAABG9wZW4Y+uJ2k7QA
+      AAABAAFJAgEY+uJ2k7QAAAAAAAAAAAAHAAAABGdvbmUAAAACAAAABnVubG9jawAAAARvcGVuGPridpO0AAAAf///
+      //////8AAAAAAAAAAAEIAAC0k3bi+hj+/9/EreKOhc4BAAC0k3bi+hj/////////f/////////9/AAAAAAAAAIAA
+      AQAByMs7e+L6GAAAAAAAAACAAQAAtJN24voYAcjLO3vi+hj/////////fwAAAAAAAACA/////////38AAAAAAAAA
+      gAIAAAAAAAAAgAAAAAAAAACAAAAAAAAAAIAAAAAAAAAAgAAAAAAAAACAAAAAAAAAAIAAAAAAAAAAgAAAAAAAAACA
+      AAAAAAAAAIAAAAAAAAAAgAAAAAAAAACAAAAAAAAAAIAAAAAAAAAAgAAAAAAAAACAAAAAAAAAAIAAAAAAAAAAgF1g
+      81cAAAAA,
+      BQEEALeGFnoouQqbAAECFYCo9vTZnfH6MYABA2FwcAAAAAAAAAAAAJABBETlTQDtD5EwAAAAAA==,
+      BQIFASn4LA4AAAAA
+      """;
+
+  @Test
+  void aViolationThatTheFourthFormatHeldBackIsReported() {
+    List<Verdict> verdicts = new ArrayList<>();
+    Program program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event lock(k: key) event unlock(k: key) event open(k: key)
+                rule r per k { expect no open after lock until unlock }
+                """));
+    try (Engine engine = Engine.create(program, PositionRange.ALL, new Sources(), verdicts::add)) {
+      Restore restore = engine.restore();
+      Arrays.stream(FOURTH_FORMAT.split(",", -1))
+          .forEach(chunk -> restore.add(Base64.getMimeDecoder().decode(chunk)));
+      restore.finish();
+      engine.apply(new GapNotice.Dismissed(at(21), 7), BitSet.valueOf(new long[] {1}));
+
+      assertThat(Tallyfin.summaries(verdicts)).containsExactly("r held 2 open after lock");
+    }
+  }
 
   @Test
   void aSnapshotTakesDoubtOutInPiecesThatCountInTheBudget() {

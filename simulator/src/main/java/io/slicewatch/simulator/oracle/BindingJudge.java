@@ -21,9 +21,6 @@ import java.util.stream.Stream;
 
 /** Judges the verdicts of one binding of one rule, step by step. */
 final class BindingJudge {
-  /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
-  private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
-
   private static final int LISTED = 12;
   private static final long LISTED_AFTER_NS = SECONDS.toNanos(1);
 
@@ -33,11 +30,9 @@ final class BindingJudge {
    * @param anyFromNs the first gap of any kind, a new text's past included
    * @param lastingFromNs the first that never proves empty
    * @param toldLateFromNs the first that the cluster may hear of after it has judged that time
-   * @param massLossFromNs the first whose suspects may be sampled
    */
-  record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs, long massLossFromNs) {
-    static final Gaps NONE =
-        new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs) {
+    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private final Map<String, String> binding;
@@ -101,7 +96,7 @@ final class BindingJudge {
   }
 
   private void checkAgainstAccepted(List<Finding> expected) {
-    long completeUntilNs = noLaterThan(Math.min(lossNs, gaps.massLossFromNs()));
+    long completeUntilNs = noLaterThan(lossNs);
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;
@@ -193,8 +188,6 @@ final class BindingJudge {
     }
     late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
-    certain.removeIf(
-        window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);
