@@ -11,7 +11,6 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,10 +94,10 @@ public interface GapHooks {
   List<Verdict.Gap> gapsDoubting(int rule, Binding binding);
 
   /**
-   * Whether a test holds for any binding with these keys whose doubt is stored, as after a drop
-   * with known keys. Only keys that some event of the rule has together are searched.
+   * Visits the bindings with these keys whose doubt is stored, as after a drop with known keys.
+   * Only keys that some event of the rule has together are searched.
    */
-  boolean anyCaseUnder(int rule, Binding part, Predicate<Binding> test);
+  void forEachCaseUnder(int rule, Binding part, Consumer<Binding> action);
 
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);

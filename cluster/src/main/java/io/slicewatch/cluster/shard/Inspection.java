@@ -107,7 +107,14 @@ public record Inspection(
   /** The gaps of the first binding in doubt that is found under some of its keys. */
   private static List<Verdict.Gap> doubtUnder(GapHooks doubts, int rule, Binding part) {
     List<Verdict.Gap> gaps = new ArrayList<>();
-    doubts.anyCaseUnder(rule, part, binding -> gaps.addAll(doubts.gapsDoubting(rule, binding)));
+    doubts.forEachCaseUnder(
+        rule,
+        part,
+        binding -> {
+          if (gaps.isEmpty()) {
+            gaps.addAll(doubts.gapsDoubting(rule, binding));
+          }
+        });
     return gaps;
   }
 

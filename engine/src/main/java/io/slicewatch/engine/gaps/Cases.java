@@ -100,7 +100,7 @@ final class Cases {
 
   /** Whether an event matches any stored case, or may create a binding under one. */
   boolean concernEvent(Binding event) {
-    return table.size() > 0 && (table.anyContaining(event, _ -> true) || isUnderCase(event));
+    return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
   }
 
   boolean isUnderCase(Binding binding) {

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -375,9 +376,8 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public boolean anyCaseUnder(int rule, Binding part, Predicate<Binding> test) {
-    Tracker tracker = find(rule);
-    return tracker != null && tracker.cases.table.anyContaining(part, test);
+  public void forEachCaseUnder(int rule, Binding part, Consumer<Binding> action) {
+    Optional.ofNullable(find(rule)).ifPresent(of -> of.cases.table.forEachContaining(part, action));
   }
 
   @Override

@@ -112,7 +112,7 @@ public final class SpillingMap {
 
   boolean hasContaining(Binding event) {
     fetchContaining(event);
-    return near.hasContaining(event);
+    return near.anyContaining(event, _ -> true);
   }
 
   /** See {@link BindingMap#forEachContaining}. */
