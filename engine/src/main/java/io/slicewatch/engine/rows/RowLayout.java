@@ -61,6 +61,7 @@ final class RowLayout {
   private final Variables variables;
   private final boolean hasVariables;
   private final boolean hasTexts;
+  private final boolean storesTimes;
 
   /** The size of an annex, by the number of guests that it has room for. */
   private final int[] annexBytes = new int[Guests.MOST + 1];
@@ -73,6 +74,10 @@ final class RowLayout {
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
     this.hasTexts = texts.length != 0;
+    this.storesTimes =
+        rule.written().states().stream()
+            .flatMap(state -> state.transitions().stream())
+            .anyMatch(Transition::storesTime);
     this.durationsNs = new long[rule.mostStates()];
     follow(rule);
     boolean computesDeadline = false;
@@ -293,6 +298,16 @@ final class RowLayout {
     }
   }
 
+  /**
+   * Call this for a step that sets variables. A stored time outlives the memory of its step, so the
+   * opening step, which is never forgotten, takes on the worst grade.
+   */
+  void keepGrade(long row, int grade) {
+    if (storesTimes && grade > Cause.grade(openedCause(row))) {
+      writeOpened(row, Memory.getLong(row + OPENED_NS), Cause.graded(openedCause(row), grade));
+    }
+  }
+
   /** Writes all that a step may change. The keys must be there already. */
   void write(long row, Row from, Frame frame) {
     long flags = from.overflowed ? OVERFLOWED : 0;
@@ -303,6 +318,7 @@ final class RowLayout {
     if (deadlineOffset != ABSENT) {
       Memory.putLong(row + deadlineOffset, from.deadlineNs);
     }
+    keepGrade(row, from.settingGrade);
     writeNumbers(row, frame);
     if (hasTexts) {
       writeTexts(row, frame);
