@@ -93,6 +93,12 @@ public interface GapHooks {
    */
   List<Verdict.Gap> gapsDoubting(int rule, Binding binding);
 
+  /**
+   * Visits the bindings with these keys whose doubt is stored, as after a drop with known keys.
+   * Only keys that some event of the rule has together are searched.
+   */
+  void forEachCaseUnder(int rule, Binding part, Consumer<Binding> action);
+
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);
 

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -367,13 +368,16 @@ public final class Doubts implements GapHooks {
   @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
-    if (tracker != null && engine.cutNs(rule) == Engine.ABANDONED) {
-      boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-      return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    if (tracker != null && engine.cutNs(rule) != Engine.ABANDONED) {
+      return Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
     }
-    return tracker == null
-        ? List.of()
-        : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
+    boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
+    return Explanations.describe(tracker != null && isInForce ? gapsOf(tracker) : List.of());
+  }
+
+  @Override
+  public void forEachCaseUnder(int rule, Binding part, Consumer<Binding> action) {
+    Optional.ofNullable(find(rule)).ifPresent(of -> of.cases.table.forEachContaining(part, action));
   }
 
   @Override
