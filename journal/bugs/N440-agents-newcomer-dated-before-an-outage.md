@@ -12,4 +12,5 @@ State: fixed
 
 **Test.** `NewcomerAfterAGuessTest.theSameHoldsForAnAgentsLog`. **Cost.** None.
 
-**Left.** Only the primary knows that a log is new, so a failover between its first batch and its first events loses that.
+At first only the primary knew that a log was new, so a failover between its first batch and its first events lost that. A log that has brought no event yet now counts as new too, which the lane's entries tell
+(`NewcomerAfterAGuessTest.alsoIfItsLaneFailsOverBeforeItsFirstEvent`).

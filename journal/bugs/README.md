@@ -3,7 +3,8 @@
 One file for each kind of bug: who found it, how it showed, its cause, its fix, its test, what it cost and what is left. All the testers were models.
 
 L is lost data or a cluster that does not come back, V a wrong verdict, H a crash or hang, and S an answer that misleads. Those were known in release baf7057.
-N was found while they were being fixed, and some of those came from a fix. Numbers are names, not ranks.
+W is a loss or a wrong answer that was known in release 8f41992a.
+N was found while those were being fixed, and some of those came from a fix. Numbers are names, not ranks.
 
 | Bug | State | What went wrong |
 |---|---|---|
@@ -34,7 +35,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [L25](L25-full-disk.md) | fixed | one full or hung disk stopped the whole cluster |
 | [L26](L26-crowds-and-large-verdicts.md) | fixed | accepted input killed both twins, again at every restart |
 | [L27](L27-restored-founder.md) | fixed | the first node, restored from its founding, became a second cluster |
-| [L28](L28-exit-loses-events.md) | partly fixed | a clean exit of a busy Java service lost events and left sources open |
+| [L28](L28-exit-loses-events.md) | fixed | a clean exit of a busy Java service lost events and left sources open |
 | [L29](L29-spool-never-adopted.md) | fixed | a killed process's spool was never adopted |
 | [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
@@ -43,8 +44,8 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V1](V1-kafka-producers-taken-for-one.md) | fixed | two Kafka producers in one partition were taken for one source |
 | [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
 | [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
-| [V4](V4-races-at-the-edges-of-gaps.md) | partly fixed | races left out dropped events, late events and the edges of gaps |
-| [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
+| [V4](V4-races-at-the-edges-of-gaps.md) | fixed | races left out dropped events, late events and the edges of gaps |
+| [V5](V5-unsigned-tags.md) | fixed | an unsigned tag passed for a proof about a source that never gave it |
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
 | [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
@@ -52,15 +53,15 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
 | [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |
-| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
+| [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
-| [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
+| [V16](V16-suspension-without-agent.md) | fixed | bounds that missed a stop of the clock |
 | [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
-| [V18](V18-a-dropped-event-that-fails.md) | partly fixed | a failing event that was itself dropped or late was not even a suspect |
+| [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
 | [V20](V20-needless-clock-gaps.md) | fixed | needless gaps that never ended |
-| [V21](V21-delayed-gap-blinds-every-key.md) | partly fixed | a node's restart under posts without times blinded rules for every key |
+| [V21](V21-delayed-gap-blinds-every-key.md) | fixed | a node's restart under posts without times blinded rules for every key |
 | [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
 | [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
 | [V24](V24-types-names-a-removed-event.md) | fixed | a source that named a removed type got 400 for every post |
@@ -108,6 +109,31 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
 | [S8](S8-inspect-and-dry-run.md) | fixed | `inspect` hid instances after an edit, `--dry-run` was wrong about the past, and undeclared events were late |
 | [S9](S9-speeds-not-met.md) | open | speeds that were aimed for, and are not met |
+| [W1](W1-bystanders-of-a-failover.md) | fixed | after a failover, live sources of the heir's other lane were called silent |
+| [W2](W2-agent-exits-without-draining.md) | fixed | a clean stop of a pod lost events, and left a silent source |
+| [W3](W3-runaway-rule.md) | fixed | a runaway rule stalled the lanes, outlived its removal, and pushed out other rules' verdicts |
+| [W4](W4-same-file-name.md) | fixed | one team's `main.rules` erased another's rules and instances |
+| [W5](W5-edits-fill-the-heap.md) | fixed | a dozen edits ran a node out of heap |
+| [W9](W9-prompt-retry-is-blamed.md) | fixed | a post without a time that was retried within a second of a power loss was blamed |
+| [W10](W10-post-beside-a-cut-off-node.md) | fixed | a client that was cut off together with its node was blamed, with no gap |
+| [W11](W11-accepted-post-called-late.md) | fixed | a post that got a 200 was reported as refused |
+| [W12](W12-batched-posts-had-no-times.md) | fixed | senders that batch could not give times, and were accused falsely |
+| [W13](W13-refused-events-did-not-race.md) | fixed | the events of a refused post were left out of races |
+| [W14](W14-retry-without-a-key-counts-twice.md) | fixed | a retry without a key, after a 503, broke `at most once` |
+| [W15](W15-own-times-counted-as-exact.md) | fixed | a source's own times counted as exact, so 5 ms of skew was a false violation |
+| [W16](W16-redeployed-bridge.md) | fixed | a redeployed bridge had its backlog refused, after false violations |
+| [W17](W17-idle-partition-promises.md) | fixed | an idle Kafka partition promised all but the last second |
+| [W18](W18-misread-feeds.md) | fixed | a CloudEvent's source was taken for one emitter, and a newest-first file had its ties backwards |
+| [W19](W19-clock-behind-holds-rules.md) | fixed | a client whose clock was an hour behind held up every deadline |
+| [W20](W20-no-agent.md) | fixed | with no agent, `emit` said true for ever, and a clean trace was a violation |
+| [W22](W22-late-failures-reach-nobody.md) | fixed | a late event that broke a rule reached no destination |
+| [W23](W23-races-that-meet-other-doubt.md) | partly fixed | false violations where a race met a drop, an overflow or a stored time |
+| [W24](W24-a-time-passed-for-a-proof.md) | fixed | a tag that was only a time passed for a proof |
+| [W25](W25-edits-that-need-fresh.md) | fixed | after an edit of a rule with parents, a key broke both texts with no verdict |
+| [W26](W26-a-containers-own-uptime.md) | fixed | a container's own uptime erased an outage |
+| [W27](W27-clocks-at-the-first-upgrade.md) | fixed | three corners of clocks and upgrades could still give a false violation |
+| [W28](W28-grouped-alert-fires-on.md) | fixed | Alertmanager's grouped alert fired on after all its violations were withdrawn |
+| [W29](W29-console-states-what-is-not-so.md) | fixed | the console stated what was not so |
 | [N1](N1-leaders-clock-jumps-ahead.md) | fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
@@ -133,7 +159,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N24](N24-upgrade-changes-a-meaning.md) | fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
-| [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
+| [N30](N30-half-sent-post.md) | fixed | one client's half-sent post held up every posted type for 24 s |
 | [N31](N31-deflated-post.md) | fixed | a refused post with a deflated body often left no gap |
 | [N32](N32-refused-post-after-rename.md) | fixed | after a rename, a refused post was no gap for the old text |
 | [N33](N33-missing-post-of-another-type.md) | fixed | the gap of a missing post had only the types of the post that came |
@@ -208,7 +234,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N164](N164-long-source-names.md) | fixed | long source names exhausted the heap |
 | [N165](N165-slow-join-turns-posts-away.md) | fixed | a node that needs over 3 s to join turns posts away, and their retries are blamed |
 | [N170](N170-short-keys-corrupt-memory.md) | fixed | keys of under 6 bytes corrupted native memory, and killed both twins' nodes |
-| [N171](N171-edit-shifts-a-keys-rounds.md) | partly fixed | after an edit a key's rounds are out of step, and what breaks both texts gets no verdict |
+| [N171](N171-edit-shifts-a-keys-rounds.md) | fixed | after an edit a key's rounds are out of step, and what breaks both texts gets no verdict |
 | [N172](N172-timeout-twice-after-an-edit.md) | fixed | after an edit, one timeout was two violations |
 | [N173](N173-late-opening-event-names-no-binding.md) | fixed | a late event that began an instance gave its binding no verdict |
 | [N174](N174-upgrade-repeats-violations-as-suspects.md) | fixed | the upgrade from 0.1.0 reports the last violations again as suspects |
@@ -246,7 +272,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N230](N230-overflow-in-a-race.md) | partly fixed | a failure that raced with an overflow was a violation |
 | [N231](N231-shifted-time-stored.md) | fixed | a line that only an error in the time allowed stored a time that was off by twice as much |
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
-| [N250](N250-newcomer-late-after-a-guess.md) | partly fixed | a newcomer's events are refused as late after a guess of the time |
+| [N250](N250-newcomer-late-after-a-guess.md) | fixed | a newcomer's events are refused as late after a guess of the time |
 | [N260](N260-first-post-late-on-a-busy-cluster.md) | fixed | on a busy cluster, a rule's very first post was called late |
 | [N270](N270-restarted-node-delays-retries.md) | fixed | a node that restarted while it was cut off still made clients wait |
 | [N271](N271-second-call-to-the-same-node.md) | fixed | a relay's second call went to the same paused node, under another name |
@@ -282,16 +308,16 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N341](N341-second-refusal-leaves-no-gap.md) | fixed | a numbered client's second refused post left no gap |
 | [N342](N342-kafka-restart-forgets-lost-leader.md) | fixed | a `kafka` command that started after a leader was lost did not wait for its producers |
 | [N344](N344-kafka-start-stuck-on-a-frozen-broker.md) | fixed | a `kafka` command that started just after a broker froze could relay nothing |
-| [N345](N345-paused-emit-late-under-a-new-agent.md) | open | an event whose `emit` was paused is late if the agent restarts before it is sent |
+| [N345](N345-paused-emit-late-under-a-new-agent.md) | partly fixed | an event whose `emit` was paused is late if the agent restarts before it is sent |
 | [N350](N350-restore-of-two-nodes.md) | fixed | restoring a backup of two nodes left no gap, and gave false violations |
 | [N351](N351-webhook-left-with-no-troubles.md) | fixed | after a voter's cut healed, a webhook was left with an empty list while a trouble lasted |
 | [N352](N352-restore-repeats-violations-as-suspects.md) | fixed | a restore reported stored violations again, as suspects |
 | [N353](N353-look-up-shows-no-time.md) | fixed | Look up said "judged up to [object HTMLTimeElement] UTC" |
-| [N354](N354-upgrade-forgets-a-childs-until.md) | partly fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
+| [N354](N354-upgrade-forgets-a-childs-until.md) | fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
 | [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
 | [N356](N356-drained-stand-in-leaves-troubles.md) | partly fixed | a voter that was drained while it was cut off left its troubles firing |
 | [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
-| [N370](N370-newcomer-dated-before-an-outage.md) | partly fixed | a newcomer's events were put before an outage that they followed |
+| [N370](N370-newcomer-dated-before-an-outage.md) | fixed | a newcomer's events were put before an outage that they followed |
 | [N371](N371-stop-on-a-slow-network-taken-for-a-rate.md) | fixed | a short stop on a slow network was taken for a rate |
 | [N372](N372-queued-probes-end-a-trial.md) | fixed | probes that had waited out a leader's pause made it guess the time |
 | [N390](N390-gap-before-another-orders-failure.md) | fixed | a gap that could avert another order's failure did not hold a violation back |
@@ -303,10 +329,16 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
 | [N411](N411-starting-node-resets-a-client.md) | fixed | a node that was starting could reset a client's connection |
 | [N413](N413-out-of-memory-after-a-dismissal.md) | open | a shard that was full of doubt at times stayed so after a dismissal |
-| [N414](N414-client-cut-off-with-a-minority.md) | open | posts without times from a client that was cut off from the cluster, or from one node, were blamed |
-| [N415](N415-one-id-with-two-totals.md) | open | one violation was reported with two totals |
-| [N416](N416-slow-links-and-posts-without-times.md) | open | two scenarios of the check of promises fail, for causes that were not traced |
+| [N414](N414-client-cut-off-with-a-minority.md) | fixed | posts without times from a client that was cut off from the cluster, or from one node, were blamed |
+| [N415](N415-one-id-with-two-totals.md) | fixed | one violation was reported with two totals |
+| [N416](N416-slow-links-and-posts-without-times.md) | fixed | two scenarios of the check of promises fail, for causes that were not traced |
 | [N420](N420-mended-post-leaves-a-gap.md) | fixed | a post with a key that was refused twice, and mended at once, left a gap |
 | [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |
 | [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
 | [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |
+| [N520](N520-scout-and-a-second-lost-host.md) | open | the scout reports a violation that the engine calls a suspect, under a silent gap |
+| [N620](N620-check-misplaces-a-suspended-drop.md) | open | the simulator's check misplaces an event that a suspended source lost |
+| [N640](N640-repeating-timer-after-an-edit.md) | open | after an edit, a timer that fails again and again is reported only once more |
+| [N660](N660-restarting-bridge-holds-rules.md) | fixed | a bridge that kept restarting held its rules for ever, with no gap |
+| [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
+| [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -87,23 +88,54 @@ class NewcomerAfterAGuessTest extends ClusterScenario {
     run(5000);
     cluster.hosts().forEach(cluster::boot);
     run(20_000);
-    Post.OwnTimes times = new Post.OwnTimes(1_000_000, Post.ABSENT, true);
-    Post post =
-        new Posted(RuleSet.compile(RULES))
-            .line("", "unlock", "front", unlockedNs, Post.ABSENT, false)
-            .as(Post.Numbering.CLIENT, 1, 0, times);
-    Post.Relay relay = new Post.Relay(1, 0, true, List.of(), Set.of(), "a-host", null);
-    Post batch = new Post(post.schemas(), post.parts(), post.values(), null, relay);
-    long nowNs = world.host(0).monotonicNs();
-    PostDesk.Submit submit = new PostDesk.Submit(batch, false, false, nowNs, nowNs);
-    assertThat(new Operator(cluster).await(PostDesk.address(0), submit, Duration.ofSeconds(10)))
-        .containsInstanceOf(Post.Taken.class);
+    relay(0, unlockedNs, true);
     openBothDoors();
 
     assertThat(subscriber.verdicts()).isNotEmpty();
     assertThat(subscriber.violations()).noneMatch(one -> one.binding().containsValue("front"));
     assertThat(subscriber.verdicts().stream().allMatch(Verdict::isViolation))
         .isEqualTo(behindMs == 0);
+  }
+
+  @Test
+  void alsoIfItsLaneFailsOverBeforeItsFirstEvent() {
+    lockAndLosePower(Duration.ofMillis(-10_150));
+    long unlockedNs = world.trueTimeNs() - 10_150_000_000L;
+    run(5000);
+    cluster.hosts().forEach(cluster::boot);
+    run(10_000);
+    relay(0, unlockedNs, false);
+    for (LogChain lane : cluster.map().lanes()) {
+      Host primary = world.host(lane.primary().node());
+      primary.kill();
+      run(3000);
+      cluster.boot(primary);
+      run(5000);
+    }
+    relay(1, unlockedNs, true);
+    openBothDoors();
+
+    assertThat(subscriber.verdicts()).anyMatch(one -> one.binding().containsValue("back"));
+    assertThat(subscriber.violations()).noneMatch(one -> one.binding().containsValue("front"));
+  }
+
+  /** Sends a batch of an agent's log: an empty one, or its last, which unlocks the front door. */
+  private void relay(long position, long unlockedNs, boolean isLast) {
+    Post.OwnTimes times = new Post.OwnTimes(1_000_000, Post.ABSENT, isLast);
+    Post post =
+        new Posted(RuleSet.compile(RULES))
+            .line("", "unlock", "front", unlockedNs, Post.ABSENT, false)
+            .as(Post.Numbering.CLIENT, 1, position, times);
+    List<Post.Part> parts =
+        isLast
+            ? post.parts()
+            : List.of(new Post.Part("", Post.Numbering.CLIENT, 1, position, times, List.of()));
+    Post.Relay relay = new Post.Relay(position + 1, 0, true, List.of(), Set.of(), "a-host", null);
+    Post batch = new Post(post.schemas(), parts, post.values(), null, relay);
+    long nowNs = world.host(0).monotonicNs();
+    PostDesk.Submit submit = new PostDesk.Submit(batch, false, false, nowNs, nowNs);
+    assertThat(new Operator(cluster).await(PostDesk.address(0), submit, Duration.ofSeconds(10)))
+        .containsInstanceOf(Post.Taken.class);
   }
 
   private void lockAndLosePower(Duration wallError) {
