@@ -29,12 +29,15 @@ failed is owed a violation, which the next failure of the rows pays.
 
 The first kind reported a timeout twice after an edit, which is [N172](N172-timeout-twice-after-an-edit.md).
 
+**Since [W21](W21-certain-violations-under-a-gap.md)** each world counts its failures. That replaced `EarlierStarts` and the count for drops, and covers a gap that only hastens in a rule with parents.
+
 **Left.** These are still suspects:
 
 - A minted key after its instance has ended, which is the known bug `aKeyMintedAfterAGapStaysExactWhenItsInstanceHasEnded`. A `capture` of a key that was minted and voided must be a violation, and one of a key that
   was never seen a suspect. Neither has a row. Two traces that minted and voided different sets of keys need different answers to some later `capture`, so they need different states. After n keys that is n bits at the
   least, and the doubt lasts for ever there. So no bounded memory is exact, and a filter that errs would give false violations. The record is kept for 60 s, and a suspect is the safe answer after that.
-- A gap that only hastens in a rule with parents. The proof follows two runs of one instance, and would have to follow a chain of them. A form for events that have every key, which tries each state of the parent, passed its own test. No tester or new seed had tried it, so it was not kept.
+- A failure that is certain only from steps that the row has forgotten: events that it ignored, an earlier instance, or all but the last turn of a loop. The known bug is
+  `OwedFailuresTest.aTimeoutIsAViolationThoughItsKeyHadEventsInDoubtBeforeItsInstance`. [W21](W21-certain-violations-under-a-gap.md) gives the shares.
 - An order that is proved only through an observer.
 
 A reviewing model did not accept the count of bits as a limit, since the product can keep state on disk. A record there was not tried, so this stays a known issue.

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeNs the effective time of the failing event, or the deadline
  * @param decidedNs the event time up to which it allows for all input. This is later than {@code
  *     timeNs} if a gap held it back, and earlier if a scout reported it
- * @param reason why an inconclusive verdict is so; empty for a violation
+ * @param reason why an inconclusive verdict is so; for a violation, empty or {@link
+ *     Verdicts#PERHAPS_EARLIER}
  * @param gaps the gaps that an inconclusive verdict hangs on
  * @param suspect whether the slice would have failed with {@code message}, but for a gap or a race
  * @param withdraws the violation that this verdict takes back, if any
@@ -107,6 +108,29 @@ public record Verdict(
         suspect,
         withdraws,
         lostEvents);
+  }
+
+  /** The same violation, told in other words. */
+  public Verdict reworded(String newMessage, List<Evidence> steps, String why) {
+    return new Verdict(id, kind, rule, binding, timeNs, decidedNs, newMessage, steps, why, gaps);
+  }
+
+  /** An inconclusive verdict about the same step. */
+  public Verdict doubted(VerdictId newId, String why, List<Gap> blamed, boolean isSuspect) {
+    return new Verdict(
+        newId,
+        Kind.INCONCLUSIVE,
+        rule,
+        binding,
+        timeNs,
+        decidedNs,
+        message,
+        evidence,
+        why,
+        blamed,
+        isSuspect,
+        null,
+        0);
   }
 
   /** Returns the verdict as one line of JSON, without a line break. */

@@ -31,6 +31,11 @@ import java.util.Map;
  * instance lives, on its evidence, or on what a gap held.
  */
 public final class Verdicts {
+  /** The reason of a violation whose true failure may be another than the one that it shows. */
+  public static final String PERHAPS_EARLIER =
+      "events may be missing. Whatever they were, this binding had broken the rule by this step,"
+          + " but perhaps earlier or in another way";
+
   /** The reason of the verdict for a step whose arithmetic did not fit. */
   public static final String OVERFLOW = "overflow";
 
@@ -46,20 +51,7 @@ public final class Verdicts {
    * @param gaps the gaps that could have, or none for a race
    */
   public static Verdict suspect(Verdict violation, String reason, List<Verdict.Gap> gaps) {
-    return new Verdict(
-        suspectId(violation.id()),
-        Verdict.Kind.INCONCLUSIVE,
-        violation.rule(),
-        violation.binding(),
-        violation.timeNs(),
-        violation.decidedNs(),
-        violation.message(),
-        violation.evidence(),
-        reason,
-        gaps,
-        true,
-        null,
-        0);
+    return violation.doubted(suspectId(violation.id()), reason, gaps, true);
   }
 
   /** Returns the ID of a violation's suspect. */

@@ -79,8 +79,9 @@ public final class EveryHistory {
    */
   public List<Long> certainAmong(List<Long> stepsNs) {
     List<Long> certainNs = new ArrayList<>();
+    long raceNs = slice.events().stream().anyMatch(event -> event.boundNs() > 0) ? RACE_NS : 0;
     for (long stepNs : stepsNs) {
-      if (fewestFailuresBy(stepNs + RACE_NS) > certainNs.size()) {
+      if (fewestFailuresBy(stepNs, raceNs) > certainNs.size()) {
         certainNs.add(stepNs);
       }
     }
@@ -115,13 +116,16 @@ public final class EveryHistory {
     return finding.isViolation() && finding.binding().equals(binding);
   }
 
-  private int fewestFailuresBy(long timeNs) {
-    for (; nextTickNs - TICK_NS / 2 < timeNs; nextTickNs += TICK_NS) {
+  /** A computed deadline may lie between two moments of the grid, and counts at the later. */
+  private int fewestFailuresBy(long stepNs, long raceNs) {
+    for (; nextTickNs - TICK_NS / 2 < stepNs + raceNs; nextTickNs += TICK_NS) {
       for (long step = -MOST_STEPS; step <= MOST_STEPS; step++) {
         play(nextTickNs + step * STEP_NS);
       }
       play(nextTickNs + TICK_NS / 2);
     }
+    long timeNs =
+        Math.max(stepNs + raceNs, Objects.requireNonNull(fewestByTime.ceilingKey(stepNs)));
     return Objects.requireNonNull(fewestByTime.floorEntry(timeNs)).getValue();
   }
 

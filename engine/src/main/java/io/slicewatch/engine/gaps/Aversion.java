@@ -2,6 +2,7 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.TwoRuns.Pair;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayDeque;
@@ -50,7 +51,9 @@ record Aversion(
   static Aversion of(
       RuleVersion rule, Verdict violation, LateNews news, boolean mayHaveFailedBefore) {
     long fromNs = news.stretch().gap().fromNs();
-    List<Evidence> all = violation.evidence();
+    // If the true failure may have been an earlier one, the evidence says nothing of it.
+    boolean isShown = !violation.reason().equals(Verdicts.PERHAPS_EARLIER);
+    List<Evidence> all = isShown ? violation.evidence() : List.of();
     boolean isAstray =
         news.astrayNs() <= Value.later(violation.timeNs(), LateNews.OTHERS_ERROR_NS)
             || all.stream().anyMatch(e -> e.to().isEmpty());

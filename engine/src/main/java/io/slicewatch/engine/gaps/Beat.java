@@ -16,18 +16,13 @@ import org.jspecify.annotations.Nullable;
  * One step that a row remembers.
  *
  * @param trigger the event's, or {@link Step#TIMER}
- * @param fields those that the row's variables give away
+ * @param lines those that it may have taken
  * @param from the row's state before the step, or {@link World#ABSENT}
  * @param after the row after the step, as far as that is known
  * @param followsUnknown whether the row may have forgotten steps before this one
  */
 record Beat(
-    long timeNs,
-    int trigger,
-    Map<String, Value> fields,
-    int from,
-    World after,
-    boolean followsUnknown) {
+    long timeNs, int trigger, List<Line> lines, int from, World after, boolean followsUnknown) {
 
   /** Returns a whole binding's last steps, back to its opening or to one that it has forgotten. */
   static List<Beat> of(RuleShape shape, Instance row) {
@@ -37,21 +32,20 @@ record Beat(
     if (story.changedNs() != Story.NO_TIME) {
       int trigger = story.changedTrigger();
       List<Line> lines = linesTo(shape.lines(trigger, state), Line.STAY);
-      return List.of(new Beat(story.changedNs(), trigger, fields(lines, now), state, now, true));
+      return List.of(new Beat(story.changedNs(), trigger, lines, state, now, true));
     }
     int trigger = story.enteredTrigger() == Story.TIMER ? Step.TIMER : story.enteredTrigger();
     int from = story.enteredFrom();
     List<Line> lines = linesTo(shape.lines(trigger, from), state);
-    Map<String, Value> fields = fields(lines, now);
     if (story.enteredNs() == story.openedNs()
         && trigger == story.openedTrigger()
         && state == story.openedState()
-        && !shape.loops(state)) {
-      return List.of(new Beat(story.openedNs(), trigger, fields, World.ABSENT, now, false));
+        && (!shape.loops(state) || shape.hasOnlyOpened(story))) {
+      return List.of(new Beat(story.openedNs(), trigger, lines, World.ABSENT, now, false));
     }
     boolean isSecond =
         from == story.openedState() && !shape.loops(from) && !shape.setsInPlace(from);
-    Beat last = new Beat(story.enteredNs(), trigger, fields, from, now, !isSecond);
+    Beat last = new Beat(story.enteredNs(), trigger, lines, from, now, !isSecond);
     return isSecond ? List.of(opening(shape, story, lines, now), last) : List.of(last);
   }
 
@@ -70,13 +64,7 @@ record Beat(
             : Value.of(timer.exists() ? timer.fixedDeadlineNs(story.openedNs()) : Timer.NEVER);
     World opened = new World(state, variables, deadlineNs, null);
     List<Line> lines = linesTo(shape.copyLines(story.openedTrigger()), state);
-    return new Beat(
-        story.openedNs(),
-        story.openedTrigger(),
-        fields(lines, opened),
-        World.ABSENT,
-        opened,
-        false);
+    return new Beat(story.openedNs(), story.openedTrigger(), lines, World.ABSENT, opened, false);
   }
 
   private static List<Line> linesTo(Line[] lines, int target) {
@@ -85,8 +73,8 @@ record Beat(
         .toList();
   }
 
-  /** Returns the fields that every one of these lines copies into a variable. */
-  private static Map<String, Value> fields(List<Line> lines, World after) {
+  /** Returns the fields that every one of its lines copies into a variable. */
+  Map<String, Value> fields() {
     @Nullable Map<String, Value> common = null;
     for (Line line : lines) {
       Map<String, Value> copied = new HashMap<>();

@@ -2,11 +2,13 @@ package io.slicewatch.engine.gaps;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /**
- * Every way that one instance could be: at most one plain and one hidden world for each state, and
- * always at least one plain world. Nobody changes the list.
+ * Every way that one instance could be: for each state at most one plain world, and one hidden one
+ * for each count that it is {@linkplain World#owed owed}. There is always a plain world. Nobody
+ * changes the list.
  */
 record Belief(List<World> worlds) {
   /** There is certainly no instance. */
@@ -123,6 +125,11 @@ record Belief(List<World> worlds) {
     return new Belief(wider);
   }
 
+  /** Changes what each world is owed. */
+  Belief owing(IntUnaryOperator change) {
+    return of(worlds.stream().map(world -> world.owing(change.applyAsInt(world.owed()))).toList());
+  }
+
   List<World> hidden() {
     List<World> hidden = new ArrayList<>(worlds);
     hidden.removeIf(World::isPlain);
@@ -131,6 +138,6 @@ record Belief(List<World> worlds) {
 
   /** Makes every world plain, so that the end of no gap removes it. */
   Belief pinned() {
-    return of(worlds.stream().map(world -> world.restingOn(null)).toList());
+    return of(worlds.stream().map(world -> world.restingOn(null).owing(0)).toList());
   }
 }

@@ -33,6 +33,11 @@ final class Case {
   record Outcome(Move inRow, List<Move> moves, boolean wasAstray) {
     static final Outcome NOTHING =
         new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)), false);
+
+    /** Whether the step may get a violation, now or once a gap proves empty. */
+    boolean mayBeReported() {
+      return inRow.fails() || moves.stream().allMatch(move -> move.fails() || !move.to().isPlain());
+    }
   }
 
   /** Hears how each level's row takes a step. */
@@ -82,6 +87,9 @@ final class Case {
   /** Whether the last step was a plain world's deadline, and not a mere review. Nor is this. */
   private boolean hasFired;
 
+  /** How many of its steps may have been reported since it was opened or read. */
+  private int reports;
+
   RowListener rowListener = (_, _, _) -> {};
 
   /** How many events it has taken since a dropped one left a total unknown. */
@@ -113,7 +121,7 @@ final class Case {
     Case extended = new Case(shape, longer, base.clone(), possible.clone(), nextNs);
     extended.drops = drops;
     extended.hasInexactTimes = hasInexactTimes;
-    extended.straying = straying.inherited();
+    extended.straying = straying.onlyHastened(false);
     extended.leeway = leeway;
     return extended;
   }
@@ -361,6 +369,7 @@ final class Case {
     }
     reach(timeline, Math.max(nextNs, timeNs - slackNs), listener);
     Belief[] early = possible.clone();
+    int earlyReports = reports;
     reach(timeline, timeNs, listener);
     boolean wasKnown = reported && hasOnePlainWorld();
     for (int level = 0; level < possible.length; level++) {
@@ -368,6 +377,7 @@ final class Case {
       more.addAll(parentsIfNeeded(early, level));
       more.removeIf(
           w -> w.deadlineNs().high() >= timeNs || w.deadlineNs().high() < timeNs - slackNs);
+      more.replaceAll(world -> world.owing(world.owed() - (reports - earlyReports)));
       more.addAll(firedBy(timeNs + slackNs, level));
       possible[level] = more.isEmpty() ? possible[level] : possible[level].join(more);
     }
@@ -400,7 +410,8 @@ final class Case {
       boolean isRows = world.isPlain() && (drops.isEmpty() || base[level].only().covers(world));
       if (dueNs.low() <= timeNs && !isRows) {
         Value firesNs = Value.between(dueNs.low(), Math.min(dueNs.high(), timeNs));
-        new Step(shape, Step.TIMER, Map.of(), firesNs, false).move(world, level, possible, moves);
+        new Step(shape, Step.TIMER, Map.of(), firesNs, false)
+            .moveAndCount(world, level, binding.mask(), possible, moves);
       }
     }
     return destinations(moves);
@@ -477,9 +488,9 @@ final class Case {
       if (step.trigger() == Step.TIMER
           || RuleShape.inside(shape.mask(step.trigger()), shape.levels[level])) {
         Outcome here = attempt(step, level);
-        nextPossible[level] = Belief.of(destinations(here.moves));
+        nextPossible[level] = after(step, level, here, inRows);
         if (inRows) {
-          nextBase[level] = Belief.of(here.inRow.to());
+          nextBase[level] = Belief.of(here.inRow.to().owing(0));
           rowListener.moved(level, step, here.inRow);
         }
         outcome = shape.levels[level] == binding.mask() ? here : outcome;
@@ -488,6 +499,17 @@ final class Case {
     base = nextBase;
     possible = nextPossible;
     return outcome;
+  }
+
+  private Belief after(Step step, int level, Outcome outcome, boolean isJudged) {
+    Belief next = Belief.of(destinations(outcome.moves));
+    boolean counts = shape.levels[level] == binding.mask() && shape.countsFailures(step.trigger());
+    if (!isJudged || !counts || !outcome.mayBeReported()) {
+      return next;
+    }
+    reports++;
+    // A world that is owed nothing keeps the step from being a violation.
+    return next.owing(owed -> Math.max(0, owed - 1));
   }
 
   /** Returns what a step would do to the binding's own instance. */
@@ -505,7 +527,7 @@ final class Case {
         !drops.isEmpty() && isAstray());
   }
 
-  static List<Move> moves(Step step, Belief[] chain, int level) {
+  List<Move> moves(Step step, Belief[] chain, int level) {
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
     for (World world :
@@ -515,13 +537,13 @@ final class Case {
         moves.add(Move.staying(waiting));
       }
       if (step.trigger() != Step.TIMER || world.deadlineNs().low() <= timeNs) {
-        step.move(world, level, chain, moves);
+        step.moveAndCount(world, level, binding.mask(), chain, moves);
       }
     }
     return moves;
   }
 
-  private static List<World> destinations(List<Move> moves) {
+  static List<World> destinations(List<Move> moves) {
     List<World> worlds = new ArrayList<>(moves.size());
     for (Move move : moves) {
       worlds.add(move.to());

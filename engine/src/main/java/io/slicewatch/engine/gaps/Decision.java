@@ -11,23 +11,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isSuspect whether the step fails, if only in some world
  * @param drops the dropped events behind it
+ * @param isOwed whether every world has failed by now, more often than has been reported
  */
 record Decision(
     Ruling.Kind kind,
     boolean isSuspect,
     String message,
     @Nullable Cause cause,
-    List<Stretch> drops) {
-
-  static Decision of(Ruling ruling, List<Stretch> drops) {
-    return new Decision(
-        ruling.kind(), ruling.move().fails(), ruling.message(), ruling.cause(), drops);
-  }
+    List<Stretch> drops,
+    boolean isOwed) {
 
   /** The same, where more hidden events may have spared the step. */
   Decision alsoHeldBy(Cause more) {
-    Ruling.Kind weaker = kind == Ruling.Kind.VIOLATION ? Ruling.Kind.HELD_BACK : kind;
-    return new Decision(weaker, isSuspect, message, cause == null ? more : cause.join(more), drops);
+    Ruling.Kind weaker = kind == Ruling.Kind.VIOLATION || isOwed ? Ruling.Kind.HELD_BACK : kind;
+    return new Decision(
+        weaker, isSuspect, message, cause == null ? more : cause.join(more), drops, false);
   }
 
   void write(ByteWriter out) {
@@ -39,6 +37,7 @@ record Decision(
       DoubtCodec.writeCause(out, cause);
     }
     DoubtCodec.writeAll(out, drops, DoubtCodec::writeNotice);
+    out.writeByte(isOwed ? 1 : 0);
   }
 
   static Decision read(ByteReader in) {
@@ -47,6 +46,7 @@ record Decision(
         in.readByte() != 0,
         in.readString(),
         in.readByte() == 0 ? null : DoubtCodec.readCause(in),
-        in.readAll(DoubtCodec::readStretch));
+        in.readAll(DoubtCodec::readStretch),
+        in.readByte() != 0);
   }
 }

@@ -131,7 +131,8 @@ final class DoubtCodec {
 
   private static void writeWorld(ByteWriter out, World world) {
     Cause cause = world.cause();
-    out.writeSigned(world.state() * 2L + (cause == null ? 0 : 1));
+    out.writeSigned(
+        ((long) world.owed() << Integer.SIZE) + world.state() * 2L + (cause == null ? 0 : 1));
     if (cause != null) {
       writeCause(out, cause);
     }
@@ -140,11 +141,13 @@ final class DoubtCodec {
   }
 
   private static World readWorld(ByteReader in) {
-    int head = (int) in.readSigned();
+    long owedAndHead = in.readSigned();
+    int head = (int) owedAndHead;
     Cause cause = (head & 1) == 0 ? null : readCause(in);
     Value deadlineNs = readValue(in);
     Value[] variables = in.readAll(DoubtCodec::readValue).toArray(new Value[0]);
-    return new World(head >> 1, variables, deadlineNs, cause);
+    return new World(
+        head >> 1, variables, deadlineNs, cause, (int) ((owedAndHead - head) >> Integer.SIZE));
   }
 
   private static void writeValue(ByteWriter out, Value value) {

@@ -197,7 +197,8 @@ final class Drift {
   private void follow(
       int trigger, World world, Value timeNs, int level, Belief[] visited, List<Visit> visits) {
     moves.clear();
-    new Step(shape, trigger, Map.of(), timeNs, true).move(world, level, visited, moves);
+    new Step(shape, trigger, Map.of(), timeNs, true)
+        .moveAndCount(world, level, mask, visited, moves);
     for (Move move : moves) {
       boolean changes =
           move.overflows()
@@ -211,12 +212,13 @@ final class Drift {
 
   private void include(World world, long earliestNs, List<Visit> visits) {
     for (Visit visit : visits) {
-      if (visit.world.isSameKind(world)) {
-        if (earliestNs < visit.earliestNs || !visit.world.covers(world)) {
-          visit.world = widened(visit, visit.world.join(world));
-          visit.earliestNs = Math.min(visit.earliestNs, earliestNs);
-          visit.explored = false;
-        }
+      boolean isAsPlain = visit.world.isPlain() == world.isPlain();
+      if (isAsPlain && visit.earliestNs <= earliestNs && visit.world.covers(world)) {
+        return;
+      } else if (visit.world.isSameKind(world)) {
+        visit.world = widened(visit, visit.world.join(world));
+        visit.earliestNs = Math.min(visit.earliestNs, earliestNs);
+        visit.explored = false;
         return;
       }
     }

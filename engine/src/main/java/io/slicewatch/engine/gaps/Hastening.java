@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.gaps.TwoRuns.fails;
+import static io.slicewatch.engine.gaps.TwoRuns.stateAfter;
+
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
@@ -10,6 +13,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,36 +46,12 @@ final class Hastening {
    */
   private record Runs(int without, int with, First first, int lead) {}
 
-  /** A line or none, and what must be true of the guards for a step to take it. */
-  private record Choice(@Nullable Line line, List<Expr> holding, List<Expr> failing) {
-    static final Choice NONE = new Choice(null, List.of(), List.of());
-
-    boolean fits(Choice other) {
-      return Collections.disjoint(holding, other.failing)
-          && Collections.disjoint(failing, other.holding);
-    }
-
-    boolean enters() {
-      return line != null && line.target() != Line.STAY;
-    }
-
-    int failures() {
-      return line != null && line.fails() ? 1 : 0;
-    }
-
-    int from(int state) {
-      return line == null || line.target() == Line.STAY
-          ? state
-          : line.target() == Line.DONE ? World.ABSENT : line.target();
-    }
-  }
-
-  private final RuleShape shape;
+  private final TwoRuns steps;
   private final RuleVersion rule;
 
-  private Hastening(RuleShape shape) {
-    this.shape = shape;
-    this.rule = shape.version;
+  private Hastening(RuleVersion rule) {
+    this.steps = new TwoRuns(rule);
+    this.rule = rule;
   }
 
   /** Returns the {@linkplain RuleShape#typeBit bits} of such types. */
@@ -86,7 +66,7 @@ final class Hastening {
             .anyMatch(state -> rule.timer(state).isComputed())) {
       return 0;
     }
-    Hastening search = new Hastening(shape);
+    Hastening search = new Hastening(rule);
     long types = Cause.ALL_TYPES;
     for (int trigger : shape.writers) {
       types &= search.onlyHastens(trigger) ? types : ~shape.typeBit(trigger);
@@ -112,13 +92,13 @@ final class Hastening {
 
   private List<Runs> successors(Runs runs, int extra) {
     List<Runs> next = new ArrayList<>();
-    List<Choice> still = List.of(Choice.NONE);
+    List<@Nullable Line> still = Collections.singletonList(null);
     for (int trigger = 0; trigger < rule.rule().triggers().size(); trigger++) {
-      step(runs, choices(runs.without, trigger), choices(runs.with, trigger), next);
+      step(runs, steps.choices(runs.without, trigger), steps.choices(runs.with, trigger), next);
     }
-    step(runs, still, choices(runs.with, extra), next);
-    List<Choice> timerWithout = choices(runs.without, Step.TIMER);
-    List<Choice> timerWith = choices(runs.with, Step.TIMER);
+    step(runs, still, steps.choices(runs.with, extra), next);
+    List<@Nullable Line> timerWithout = steps.choices(runs.without, Step.TIMER);
+    List<@Nullable Line> timerWith = steps.choices(runs.with, Step.TIMER);
     switch (runs.first) {
       case BOTH -> step(runs, timerWithout, timerWith, next);
       case WITH -> step(runs, still, timerWith, next);
@@ -132,21 +112,36 @@ final class Hastening {
   }
 
   private void step(
-      Runs runs, List<Choice> withoutChoices, List<Choice> withChoices, List<Runs> next) {
-    for (Choice inWithout : withoutChoices) {
-      for (Choice inWith : withChoices) {
-        if (inWithout.fits(inWith)) {
-          int without = inWithout.from(runs.without);
-          int with = inWith.from(runs.with);
-          int lead = Math.min(MAX_LEAD, runs.lead + inWith.failures() - inWithout.failures());
+      Runs runs,
+      List<@Nullable Line> withoutLines,
+      List<@Nullable Line> withLines,
+      List<Runs> next) {
+    for (Line inWithout : withoutLines) {
+      for (Line inWith : withLines) {
+        if (!rulesOut(inWithout, inWith, withLines) && !rulesOut(inWith, inWithout, withoutLines)) {
+          int without = stateAfter(runs.without, inWithout);
+          int with = stateAfter(runs.with, inWith);
+          int lead = runs.lead + (fails(inWith) ? 1 : 0) - (fails(inWithout) ? 1 : 0);
           First first =
-              inWithout.enters() || inWith.enters()
-                  ? first(waitNs(without), inWithout.enters(), waitNs(with), inWith.enters())
+              enters(inWithout) || enters(inWith)
+                  ? first(waitNs(without), enters(inWithout), waitNs(with), enters(inWith))
                   : runs.first;
-          next.add(new Runs(without, with, first, lead));
+          next.add(new Runs(without, with, first, Math.min(MAX_LEAD, lead)));
         }
       }
     }
+  }
+
+  /** Whether the guard that held in one run is also that of a line which the other passed over. */
+  private static boolean rulesOut(
+      @Nullable Line taken, @Nullable Line other, List<@Nullable Line> lines) {
+    Expr guard = taken == null ? null : taken.source().guard();
+    return lines.subList(0, lines.indexOf(other)).stream()
+        .anyMatch(passed -> passed != null && Objects.equals(passed.source().guard(), guard));
+  }
+
+  private static boolean enters(@Nullable Line line) {
+    return line != null && line.target() != Line.STAY;
   }
 
   /** A timer that has just started has all of its wait left, and the other has at most that. */
@@ -165,24 +160,5 @@ final class Hastening {
     return state == World.ABSENT || !rule.timer(state).exists()
         ? Timer.NEVER
         : rule.timer(state).durationNs();
-  }
-
-  private List<Choice> choices(int state, int trigger) {
-    if (state == World.ABSENT && (trigger == Step.TIMER || !shape.isFull(trigger))) {
-      return List.of(Choice.NONE);
-    }
-    List<Choice> choices = new ArrayList<>();
-    List<Expr> failing = new ArrayList<>();
-    for (Line line : shape.lines(trigger, Math.max(0, state))) {
-      Expr guard = line.source().guard();
-      choices.add(
-          new Choice(line, guard == null ? List.of() : List.of(guard), List.copyOf(failing)));
-      if (guard == null) {
-        return choices;
-      }
-      failing.add(guard);
-    }
-    choices.add(new Choice(null, List.of(), failing));
-    return choices;
   }
 }

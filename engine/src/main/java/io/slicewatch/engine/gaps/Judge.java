@@ -71,7 +71,8 @@ final class Judge implements Case.TimerListener {
     Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported), doubt, outcome, occasion);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
     boolean isAsInRow = ruling.plainFailure() != null && !outcome.wasAstray();
-    Decision decision = Decision.of(ruling, isAsInRow ? List.of() : doubt.drops);
+    List<Stretch> drops = isAsInRow ? List.of() : doubt.drops;
+    Decision decision = ruling.decision(drops, isOwed(doubt, outcome, ruling, occasion));
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
     if (outcome.inRow().fails()) {
       awaited.put(key(occasion.id(VIOLATION, doubt.binding)), decision);
@@ -80,17 +81,37 @@ final class Judge implements Case.TimerListener {
       List<Evidence> evidence = new ArrayList<>();
       doubt.drops.forEach(drop -> evidence.add(Drops.evidence(drop)));
       evidence.add(occasion.evidence(ruling.move()));
-      carryOut(
-          decision,
-          doubt.binding,
-          draft(id, doubt.binding, occasion.timeNs(), evidence),
-          occasion,
-          edges.sparing(doubt.binding, occasion));
+      Verdict draft = draft(id, doubt.binding, occasion.timeNs(), "", evidence);
+      carryOut(decision, doubt.binding, draft, occasion, edges.sparing(doubt.binding, occasion));
     }
     doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;
     if (!isReader) {
       drifted(doubt, occasion.timeNs());
     }
+  }
+
+  /**
+   * Whether every world has a failure that this step's violation can stand for. With variables, its
+   * message might show values that no filling has. Forms show none.
+   */
+  private boolean isOwed(Case doubt, Outcome outcome, Ruling ruling, Occasion occasion) {
+    long timeNs = occasion.timeNs();
+    int trigger = occasion instanceof Occasion.Event event ? event.route().trigger() : Step.TIMER;
+    boolean counts = cases.shape().countsFailures(trigger);
+    Cause hidden =
+        Objects.requireNonNullElse(ruling.cause(), new Cause(Cause.ALL_TYPES, timeNs, timeNs));
+    if (outcome.inRow().fails()
+        && (counts || rule().rule().isCountingForm())
+        && doubt.straying.isOnlyHastened()
+        && cases.canOnlyHaveHastened(hidden, timeNs)) {
+      return true;
+    }
+    return outcome.mayBeReported()
+        && outcome.moves().stream().allMatch(m -> m.fails() || (counts && m.to().owed() > 0))
+        && rule().variables().count() == 0
+        && !(doubt.straying.hasRaced() || doubt.hasInexactTimes)
+        && timeNs < rule().drainFromNs()
+        && !cases.mayBeEarlierTexts(hidden.fromNs());
   }
 
   /** Weighs what has happened since a case's dropped events, and notes this step with that. */
@@ -117,31 +138,7 @@ final class Judge implements Case.TimerListener {
       }
       return own;
     }
-    Ruling own = isUnsure ? ruling.atMostDoubtful() : ruling;
-    return own.kind() == Ruling.Kind.DOUBTFUL
-        ? ifFailedEarlier(own, doubt, outcome, occasion)
-        : own;
-  }
-
-  /**
-   * A row's failure is a violation after all, if the drops gave one that has not been reported.
-   * With variables, the row's message might show values that no filling has. Forms show none.
-   */
-  private Ruling ifFailedEarlier(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
-    long timeNs = occasion.timeNs();
-    boolean hasVariables = rule().variables().count() > 0;
-    if ((hasVariables && !rule().rule().isCountingForm())
-        || (occasion instanceof Occasion.Event event && event.route().isReader())) {
-      return ruling;
-    } else if (!hasVariables && doubt.straying.owedFailures() > 0) {
-      doubt.straying = doubt.straying.owing(-1);
-      return Ruling.asInRow(outcome);
-    }
-    Cause hidden =
-        Objects.requireNonNullElse(ruling.cause(), new Cause(Cause.ALL_TYPES, timeNs, timeNs));
-    return doubt.straying.isOnlyHastened() && cases.canOnlyHaveHastened(hidden, timeNs)
-        ? Ruling.asInRow(outcome)
-        : ruling;
+    return isUnsure ? ruling.atMostDoubtful() : ruling;
   }
 
   /** Notes if an event that follows a drop, or is one, may have come in another order. */
@@ -156,7 +153,9 @@ final class Judge implements Case.TimerListener {
   void drifted(Case doubt, long timeNs) {
     if (doubt.mayHaveFailed && !doubt.reported && owns(doubt.binding)) {
       VerdictId id = Verdicts.id(doubt.binding, rule(), timeNs, 0);
-      sink.accept(inconclusive(draft(id, doubt.binding, timeNs, List.of()), id, doubt.drops));
+      Verdict draft = draft(id, doubt.binding, timeNs, "", List.of());
+      String reason = Explanations.reason(doubt.drops);
+      sink.accept(draft.doubted(id, reason, Explanations.describe(doubt.drops), false));
     }
     doubt.reported |= doubt.mayHaveFailed;
     doubt.mayHaveFailed = false;
@@ -202,21 +201,11 @@ final class Judge implements Case.TimerListener {
       Wording wording =
           wording(
               new Topic(drop.gapId(), trigger), () -> Drops.wholeSecond(drop, drop.gap().types()));
+      VerdictId id = event.id(INCONCLUSIVE, doubt.binding);
       sink.accept(
-          new Verdict(
-              event.id(INCONCLUSIVE, doubt.binding),
-              INCONCLUSIVE,
-              about(timeNs),
-              doubt.binding.toMap(rule()),
-              timeNs,
-              event.timeNs(),
-              failure == null ? wording.message : failure,
-              evidence,
-              wording.reason,
-              wording.gaps,
-              failure != null,
-              null,
-              0));
+          draft(id, doubt.binding, timeNs, failure == null ? wording.message : failure, evidence)
+              .decidedAt(event.timeNs())
+              .doubted(id, wording.reason, wording.gaps, failure != null));
     }
   }
 
@@ -298,7 +287,7 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (owned) {
       Decision exact =
-          new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
+          new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of(), false);
       Decision decided = decision == null ? exact : decision;
       if (isUnmoved(decided, sparing, binding, step)) {
         decided = exact;
@@ -323,14 +312,15 @@ final class Judge implements Case.TimerListener {
 
   /** Shows that dropped events had made the true instance other than the one in the evidence. */
   private Verdict afterDrops(Verdict violation, Decision decision) {
-    if (decision.drops().isEmpty() || decision.kind() == Ruling.Kind.DOUBTFUL) {
+    if (decision.drops().isEmpty()
+        || (decision.kind() == Ruling.Kind.DOUBTFUL && !decision.isOwed())) {
       return violation;
     }
     List<Evidence> evidence = new ArrayList<>();
     decision.drops().forEach(drop -> evidence.add(Drops.evidence(drop)));
     evidence.addAll(violation.evidence());
     evidence.subList(0, evidence.size() - 1).sort(Comparator.comparingLong(Evidence::timeNs));
-    return reworded(violation, violation.message(), evidence);
+    return violation.reworded(violation.message(), evidence, "");
   }
 
   /** Takes a violation from the engine that an overflow may well have prevented. */
@@ -339,7 +329,7 @@ final class Judge implements Case.TimerListener {
     if (owned && isListed(id, violation.timeNs(), cause)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
-      sink.accept(inconclusive(violation, id, wording.reason, wording.gaps, true));
+      sink.accept(violation.doubted(id, wording.reason, wording.gaps, true));
     }
   }
 
@@ -384,14 +374,19 @@ final class Judge implements Case.TimerListener {
     if (cases.abandoned.has(binding)) {
       List<Stretch> drops = cases.abandoned.drops(binding);
       decision =
-          new Decision(Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops);
+          new Decision(
+              Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops, false);
     }
-    Verdict violation = reworded(draft, decision.message(), draft.evidence());
+    // Where the plain worlds differ, only an earlier failure can make this a violation.
+    String why = decided.kind() == Ruling.Kind.DOUBTFUL ? Verdicts.PERHAPS_EARLIER : "";
+    Verdict violation = draft.reworded(decision.message(), draft.evidence(), why);
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
             && savesNothing(Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
       sink.accept(violation);
+    } else if (decision.isOwed()) {
+      sink.accept(draft.reworded(decision.message(), draft.evidence(), Verdicts.PERHAPS_EARLIER));
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
@@ -406,8 +401,7 @@ final class Judge implements Case.TimerListener {
         coming.stream().limit(MAX_GAPS_NAMED).forEach(gaps::add);
       }
       String reason = Explanations.reason(gaps) + note;
-      sink.accept(
-          inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
+      sink.accept(violation.doubted(id, reason, Explanations.describe(gaps), decision.isSuspect()));
       if (isHeld
           && cause != null
           && gaps.stream().noneMatch(Judge::heldEvents)
@@ -445,45 +439,10 @@ final class Judge implements Case.TimerListener {
     return Verdicts.rule(rows.program(), rule(), Math.max(timeNs, rule().fromNs()));
   }
 
-  private Verdict draft(VerdictId id, Binding binding, long timeNs, List<Evidence> evidence) {
+  private Verdict draft(
+      VerdictId id, Binding binding, long timeNs, String text, List<Evidence> steps) {
     Map<String, String> keys = binding.toMap(rule());
     return new Verdict(
-        id, VIOLATION, about(timeNs), keys, timeNs, timeNs, "", evidence, "", List.of());
-  }
-
-  private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps) {
-    return inconclusive(v, id, Explanations.reason(gaps), Explanations.describe(gaps), false);
-  }
-
-  private static Verdict inconclusive(
-      Verdict v, VerdictId id, String reason, List<Verdict.Gap> gaps, boolean isSuspect) {
-    return new Verdict(
-        id,
-        INCONCLUSIVE,
-        v.rule(),
-        v.binding(),
-        v.timeNs(),
-        v.decidedNs(),
-        v.message(),
-        v.evidence(),
-        reason,
-        gaps,
-        isSuspect,
-        null,
-        0);
-  }
-
-  private static Verdict reworded(Verdict v, String message, List<Evidence> evidence) {
-    return new Verdict(
-        v.id(),
-        v.kind(),
-        v.rule(),
-        v.binding(),
-        v.timeNs(),
-        v.decidedNs(),
-        message,
-        evidence,
-        v.reason(),
-        v.gaps());
+        id, VIOLATION, about(timeNs), keys, timeNs, timeNs, text, steps, "", List.of());
   }
 }

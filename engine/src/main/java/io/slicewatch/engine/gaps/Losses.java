@@ -81,15 +81,10 @@ final class Losses {
     Belief[] before = doubt.possible;
     noteWhetherHastening(doubt, event);
     doubt.strayThrough(event);
-    Outcome outcome = doubt.take(step, false);
+    doubt.take(step, false);
     if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
       judge.noteRace(doubt, event);
       doubt.blame(drop);
-      if (Ruling.on(outcome, true).kind() == Ruling.Kind.VIOLATION
-          && !doubt.straying.hasRaced()
-          && !doubt.hasInexactTimes) {
-        doubt.straying = doubt.straying.owing(1);
-      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ final class Replay {
   private final List<Item> items = new ArrayList<>();
   private Timeline timeline = new Timeline();
   private long stepsErrorNs;
+  private @Nullable Instance row;
   private Case walk;
   private boolean hasPresumed;
 
@@ -87,9 +89,11 @@ final class Replay {
    * @param errorNs that event's bound, which moves no gap past the steps that it is surely after
    */
   void finish(Case presumed, Timeline exact, @Nullable Instance row, long errorNs) {
+    this.row = row;
     long timeNs = presumed.nextNs;
     long marginNs = Math.max(errorNs, stepsErrorNs);
-    (row == null || row.overflowed() ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
+    List<Beat> beats = row == null || row.overflowed() ? List.of() : Beat.of(shape, row);
+    beats.forEach(this::add);
     Mark mark = standing.mark();
     if (mark != null) {
       items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));
@@ -102,17 +106,27 @@ final class Replay {
     Timeline wide = exact.widened(marginNs);
     timeline = isLast ? exact.widened(stepsErrorNs) : wide;
     walk.leeway = Leeway.NONE.withError(isLast ? stepsErrorNs : marginNs);
-    Belief[] beliefs = beliefsAt(timeNs, marginNs, row);
+    Belief[] beliefs = beliefsAt(timeNs, marginNs);
+    if (row == null || beats.stream().anyMatch(this::mayHaveBeenReported)) {
+      beliefs[own] = beliefs[own].owing(_ -> 0);
+    }
     Arrays.setAll(
         presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
     presumed.leeway = presumed.leeway.withError(marginNs);
   }
 
-  private Belief[] beliefsAt(long timeNs, long errorNs, @Nullable Instance row) {
+  private boolean mayHaveBeenReported(Beat beat) {
+    return beat.timeNs() >= standing.fromNs() && beat.lines().stream().anyMatch(Line::fails);
+  }
+
+  private Belief[] beliefsAt(long timeNs, long errorNs) {
     Mark mark = standing.mark();
     if ((row != null && row.overflowed())
         || (!shape.isFlat() && (mark != null || presumption.blurredNs() != Presumption.NOT_YET))) {
-      return withNoHistory(timeNs, row);
+      walk.nextNs = timeNs;
+      set(World.of(row), List.of());
+      shape.anything.blur(walk, causeAt(timeNs));
+      return walk.possible;
     }
     if (presumption.blurredNs() != Presumption.NOT_YET) {
       items.add(new Item(Math.min(presumption.blurredNs(), timeNs), null, null, Step.TIMER));
@@ -142,13 +156,6 @@ final class Replay {
       }
     }
     items.add(new Item(beat.timeNs(), beat, null, beat.trigger()));
-  }
-
-  private Belief[] withNoHistory(long timeNs, @Nullable Instance row) {
-    Case blurred = new Case(shape, binding, walk.base.clone(), walk.base.clone(), timeNs);
-    blurred.possible[own] = Belief.of(World.of(row));
-    shape.anything.blur(blurred, causeAt(timeNs));
-    return blurred.possible;
   }
 
   /** Plays all that happened in one instant. Only a row's own steps are in a known order. */
@@ -182,6 +189,11 @@ final class Replay {
     long timeNs = beat.timeNs();
     Deviations deviations = standing.deviations();
     List<World> hidden = List.of();
+    walk = walk.extendedTo(binding);
+    if (timeNs == standing.openedNs()) {
+      // An earlier row may have had violations, of which nothing tells.
+      walk.possible[own] = walk.possible[own].owing(_ -> 0);
+    }
     if (stepsHidden && beat.followsUnknown()) {
       long opening = timeNs == standing.openedNs() ? deviations.at(World.ABSENT) : 0;
       // No plain world, which may be the wrong one, can stand in for these.
@@ -196,7 +208,6 @@ final class Replay {
     List<World> possible = new ArrayList<>(hidden);
     long states = deviations.at(beat.after().state());
     possible.removeIf(world -> (States.bit(world.state()) & states) == 0);
-    walk = walk.extendedTo(binding);
     set(beat.after(), possible);
   }
 
@@ -215,13 +226,7 @@ final class Replay {
   }
 
   private List<World> stepped(Step step) {
-    List<World> hidden = new ArrayList<>();
-    for (Move move : Case.moves(step, walk.possible, own)) {
-      if (!move.to().isPlain()) {
-        hidden.add(move.to());
-      }
-    }
-    return hidden;
+    return new Belief(Case.destinations(walk.moves(step, walk.possible, own))).hidden();
   }
 
   private World plain() {
@@ -240,8 +245,47 @@ final class Replay {
     walk.possible[own] = walk.possible[own].join(hidden);
   }
 
+  /** The worlds in some states that the true instance may be in, after steps that are forgotten. */
   private List<World> anything(long states, long timeNs) {
-    return shape.anything.in(states, timeNs, causeAt(timeNs));
+    if (!shape.isBareMachine()
+        || presumption.isExact()
+        || presumption.blurredNs() != Presumption.NOT_YET) {
+      return shape.anything.in(states, timeNs, causeAt(timeNs));
+    }
+    List<World> worlds =
+        row == null || timeNs <= standing.openedNs()
+            ? enteredInDoubt(timeNs)
+            : sinceOpening(row.story(), timeNs);
+    return worlds.stream()
+        .filter(world -> (States.bit(world.state()) & states) != 0)
+        .map(world -> world.restingOn(causeAt(timeNs)))
+        .toList();
+  }
+
+  /**
+   * An instance with no variables can differ from its row only by an arrow since the doubt began.
+   */
+  private List<World> enteredInDoubt(long timeNs) {
+    Value enteredNs =
+        Value.between(Math.min(timeNs, standing.fromNs()) - walk.leeway.errorNs(), timeNs);
+    List<World> worlds = shape.anything.in(shape.states(true).all, timeNs, causeAt(timeNs));
+    worlds.replaceAll(world -> world.enteredAt(enteredNs, shape.version));
+    return worlds;
+  }
+
+  /** What any events at all may have made of the true instance since the row opened. */
+  private List<World> sinceOpening(Instance.Story story, long timeNs) {
+    long openedNs = story.openedNs();
+    long slackNs = 2 * walk.leeway.errorNs();
+    Case any = new Case(shape, binding, Case.nothing(shape), Case.nothing(shape), openedNs);
+    any.possible[own] = new Belief(enteredInDoubt(openedNs));
+    any.take(new Step(shape, story.openedTrigger(), openedNs), false);
+    Drift drift =
+        new Drift(
+            shape, binding.mask(), Cause.ALL_TYPES, openedNs, timeNs + slackNs, timeNs + slackNs);
+    Belief reached = drift.visit(any.possible)[own].outlasting(timeNs - slackNs - 1);
+    // One of those events may have been the row's own, and have had its violation.
+    return (shape.mayOutliveFailure ? reached.owing(_ -> 0) : reached).worlds();
   }
 
   private Cause causeAt(long timeNs) {

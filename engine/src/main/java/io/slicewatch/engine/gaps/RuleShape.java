@@ -3,6 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -54,6 +55,9 @@ final class RuleShape {
   /** Whether a line or a deadline computes with the time. */
   final boolean readsTime;
 
+  /** Whether a line that fails may leave its instance alive. */
+  final boolean mayOutliveFailure;
+
   /** Where only a {@link Lull} can end doubt, how long that takes. Otherwise it is never. */
   final long lullNs;
 
@@ -90,12 +94,15 @@ final class RuleShape {
     this.masks = Arrays.stream(maskByTrigger).distinct().toArray();
     this.writers = triggersWith(RuleShape::writes).toArray();
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
+    List<Transition> all = rule.states().stream().flatMap(s -> s.transitions().stream()).toList();
     List<Expr> parts = new ArrayList<>();
-    rule.states().forEach(s -> s.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    all.forEach(line -> line.forEachExpr(parts::add));
     this.readsTime =
         parts.stream().anyMatch(Expr.Time.class::isInstance)
             || IntStream.range(0, version.stateCount())
                 .anyMatch(s -> version.timer(s).isComputed());
+    this.mayOutliveFailure =
+        all.stream().anyMatch(line -> line.failure() != null && line.target() != Transition.DONE);
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();
@@ -203,6 +210,15 @@ final class RuleShape {
     return Arrays.binarySearch(writers, trigger) >= 0;
   }
 
+  /**
+   * Whether worlds count the failures of a trigger, or of deadlines. An event that changes nothing
+   * may be judged by another shard. With variables, a message could show values that no filling
+   * has.
+   */
+  boolean countsFailures(int trigger) {
+    return version.variables().count() == 0 && (trigger == Step.TIMER || isWriter(trigger));
+  }
+
   boolean readsFields(int trigger) {
     return fieldReaders.get(trigger);
   }
@@ -221,6 +237,11 @@ final class RuleShape {
   /** Whether only whole bindings have instances. */
   boolean isFlat() {
     return levels.length == 1;
+  }
+
+  /** Whether an instance is just a state and the time of its entry, and has no parent. */
+  boolean isBareMachine() {
+    return isFlat() && version.variables().count() == 0 && !readsTime;
   }
 
   /** Returns the bits of the writers that lack a parameter, and so reach instances unseen. */
@@ -281,7 +302,7 @@ final class RuleShape {
               || (target >= 0
                   && !version.timer(target).isComputed()
                   && staysNs[target] > staysNs[state]);
-      types |= stops ? typeBit(trigger) : 0;
+      types |= stops && !lines[0].fails() ? typeBit(trigger) : 0;
     }
     return types;
   }

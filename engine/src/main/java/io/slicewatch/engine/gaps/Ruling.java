@@ -1,6 +1,7 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.gaps.Case.Outcome;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import java.util.List;
@@ -67,15 +68,13 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }
 
-  /** The violation of a row that fails. */
-  static Ruling asInRow(Outcome outcome) {
-    Move move = outcome.inRow();
-    return new Ruling(Kind.VIOLATION, move, message(move, List.of(), false), null);
-  }
-
   /** The message, if the step fails in every plain world. */
   @Nullable String plainFailure() {
     return kind == Kind.VIOLATION || kind == Kind.HELD_BACK ? message : null;
+  }
+
+  Decision decision(List<Stretch> drops, boolean isOwed) {
+    return new Decision(kind, move.fails(), message, cause, drops, isOwed);
   }
 
   Ruling atMostDoubtful() {

@@ -40,10 +40,6 @@ final class States {
     return 1L << Math.min(state - World.FROZEN, Long.SIZE - 1);
   }
 
-  static boolean hasOwnBit(int state) {
-    return bit(state) != bit(state + 1);
-  }
-
   /** Returns where a step may leave an instance in one of these states. */
   long after(long states, int trigger) {
     return map(states, state -> changedFrom(state, trigger) | staying(state, trigger));

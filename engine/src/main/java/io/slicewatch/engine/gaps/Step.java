@@ -79,6 +79,18 @@ record Step(
             .equals(List.of(World.ABSENT));
   }
 
+  /** As {@link #move}, and at the level of the binding's own mask it counts the failures. */
+  void moveAndCount(World world, int level, int mask, Belief[] chain, List<Move> moves) {
+    boolean counts = shape.countsFailures(trigger);
+    int first = moves.size();
+    move(world, level, chain, moves);
+    for (int i = first; i < moves.size() && shape.levels[level] == mask; i++) {
+      Move move = moves.get(i);
+      World to = move.to().owing(world.owed() + (counts && move.fails() ? 1 : 0));
+      moves.set(i, new Move(move.from(), move.line(), move.message(), to, move.isCopy()));
+    }
+  }
+
   /**
    * Adds the moves of one world of a binding.
    *

@@ -12,10 +12,9 @@ import io.slicewatch.wire.Protocol;
  * @param hasRaced whether one of those steps had a racer
  * @param isOnlyHastened whether the drops can only have brought failures forward, and every
  *     violation since has been the rows' own
- * @param owedFailures how many dropped events certainly failed, and have had no violation
  */
-record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owedFailures) {
-  static final Straying NONE = new Straying(Long.MIN_VALUE, false, false, 0);
+record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened) {
+  static final Straying NONE = new Straying(Long.MIN_VALUE, false, false);
 
   /** An event that is stamped from this time on raced with none of those steps. */
   long overNs() {
@@ -23,35 +22,28 @@ record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owe
   }
 
   Straying until(long stepLatestNs) {
-    return new Straying(Math.max(latestNs, stepLatestNs), hasRaced, isOnlyHastened, owedFailures);
+    return new Straying(Math.max(latestNs, stepLatestNs), hasRaced, isOnlyHastened);
   }
 
   Straying raced() {
-    return new Straying(latestNs, true, isOnlyHastened, 0);
+    return new Straying(latestNs, true, isOnlyHastened);
   }
 
   Straying onlyHastened(boolean isSo) {
-    return new Straying(latestNs, hasRaced, isSo, owedFailures);
-  }
-
-  Straying owing(int more) {
-    return new Straying(latestNs, hasRaced, isOnlyHastened, owedFailures + more);
-  }
-
-  /** What a child takes over, whose failures are its own. */
-  Straying inherited() {
-    return new Straying(latestNs, hasRaced, false, 0);
+    return new Straying(latestNs, hasRaced, isSo);
   }
 
   void write(ByteWriter out, long nowNs) {
     Leeway.writeTime(out, latestNs, nowNs);
     out.writeByte(hasRaced ? 1 : 0);
     out.writeByte(isOnlyHastened ? 1 : 0);
-    out.writeVarint(owedFailures);
+    out.writeVarint(0);
   }
 
   static Straying read(ByteReader in, long nowNs) {
-    return new Straying(
-        Leeway.readTime(in, nowNs), in.readByte() != 0, in.readByte() != 0, in.readCount());
+    Straying read =
+        new Straying(Leeway.readTime(in, nowNs), in.readByte() != 0, in.readByte() != 0);
+    in.readCount(); // Format 4 counted failures here. Each world does now.
+    return read;
   }
 }

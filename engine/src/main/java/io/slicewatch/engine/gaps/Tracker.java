@@ -289,11 +289,8 @@ final class Tracker {
           judge.saved(binding, violation, owned, saving);
           return;
         }
-        if (event != null || row == null || !EarlierStarts.failAlike(cases, row)) {
-          reckon(
-              cases.open(binding, row, timeNs, event == null ? 0 : cases.errorNs(row, event)),
-              event);
-        }
+        reckon(
+            cases.open(binding, row, timeNs, event == null ? 0 : cases.errorNs(row, event)), event);
       }
     }
     Occasion step = event != null ? event : new Occasion.Deadline(cases.shape().version, timeNs);
@@ -342,20 +339,28 @@ final class Tracker {
     return timeline.overflowAllowing(stop) == null ? null : stop;
   }
 
+  /**
+   * The case is kept, since a later replay would not know that this step may have been reported.
+   */
   private void reckon(Case presumed, Occasion.@Nullable Event event) {
+    long timeNs = presumed.nextNs;
     if (presumed.isCertain()) {
       return;
     }
+    boolean counts =
+        presumed.binding.mask() == cases.shape().version.fullMask()
+            && cases.shape().countsFailures(event == null ? Step.TIMER : event.route().trigger());
+    boolean follows = counts || (event != null && isWorthFollowing(presumed, event));
     if (event == null) {
-      presumed.pass(timeline, presumed.nextNs, judge);
-    } else if (isWorthFollowing(presumed, event)) {
+      presumed.pass(timeline, timeNs, judge);
+    } else if (follows) {
       judge.stepped(presumed, presumed.take(event.step(cases.shape()), true), event);
       presumed.allowForGapsAround(timeline, event);
-      if (presumed.row().isLive() && !presumed.agreesWithRows()) {
-        cases.keep(presumed, event.timeNs());
-      }
     } else {
       read(presumed, event);
+    }
+    if (follows && presumed.row().isLive() && !presumed.agreesWithRows()) {
+      cases.keep(presumed, timeNs);
     }
   }
 

@@ -113,7 +113,7 @@ final class TwoRuns {
 
   /** Whether the true run is sure to fail as the judged one did, at an event or a deadline. */
   boolean failAlike(Pair pair, int[] triggers) {
-    if (!agreeOnState(pair) || (triggers[0] == Step.TIMER && !pair.sameDeadline)) {
+    if (pair.judged != pair.actual || (triggers[0] == Step.TIMER && !pair.sameDeadline)) {
       return false;
     }
     for (int trigger : pair.sameValues ? new int[0] : triggers) {
@@ -125,12 +125,8 @@ final class TwoRuns {
     return true;
   }
 
-  private static boolean agreeOnState(Pair pair) {
-    return pair.judged == pair.actual;
-  }
-
   private void stepBoth(Pair pair, int trigger, boolean mayFail, List<Pair> next) {
-    boolean takeOneLine = agreeOnState(pair) && pair.sameValues;
+    boolean takeOneLine = pair.judged == pair.actual && pair.sameValues;
     for (Line judged : choices(pair.judged, trigger)) {
       if (!mayFail && fails(judged)) {
         continue;
@@ -144,9 +140,9 @@ final class TwoRuns {
   }
 
   /** The lines that a step may take. Null stands for taking none. */
-  private List<@Nullable Line> choices(int state, int trigger) {
+  List<@Nullable Line> choices(int state, int trigger) {
     List<@Nullable Line> choices = new ArrayList<>();
-    if (state != World.ABSENT || rule.route(trigger).isLevel()) {
+    if (state != World.ABSENT || (trigger != Step.TIMER && rule.route(trigger).isLevel())) {
       Line[] lines =
           trigger == Step.TIMER
               ? rule.timer(state).lines()
@@ -187,7 +183,7 @@ final class TwoRuns {
         !isAlike && (pair.isTimerNew || enters(inJudged)));
   }
 
-  private static int stateAfter(int state, @Nullable Line line) {
+  static int stateAfter(int state, @Nullable Line line) {
     if (line == null || line.target() == Line.STAY) {
       return line != null && line.sets() ? Math.max(0, state) : state;
     }
@@ -206,7 +202,7 @@ final class TwoRuns {
     return line == null || (!line.sets() && line.target() != Line.DONE);
   }
 
-  private static boolean fails(@Nullable Line line) {
+  static boolean fails(@Nullable Line line) {
     return line != null && line.fails();
   }
 }

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Instance;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param state the index of a state, {@link #ABSENT} or {@link #FROZEN}
  * @param cause null for a <em>plain</em> world, which follows from accepted and known dropped
  *     events alone. A <em>hidden</em> world needs an event that only a gap may have held
+ * @param owed at least so many failures on the way here have had no violation. It is below 0 if one
+ *     has had its violation, and by the error bounds is yet to come
  */
-record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cause) {
+record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cause, int owed) {
   /** There is no instance. */
   static final int ABSENT = -1;
 
@@ -21,6 +24,13 @@ record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cau
   static final Value NO_DEADLINE = Value.of(Timer.NEVER);
   static final World NONE = new World(ABSENT, new Value[0], NO_DEADLINE, null);
   static final World OVERFLOWED = new World(FROZEN, new Value[0], NO_DEADLINE, null);
+
+  /** More failures than this are forgotten, which can only make a violation a suspect. */
+  private static final int MOST_OWED = 2;
+
+  World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cause) {
+    this(state, variables, deadlineNs, cause, 0);
+  }
 
   static World of(@Nullable Instance row) {
     if (row == null || row.overflowed()) {
@@ -54,7 +64,12 @@ record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cau
   }
 
   World restingOn(@Nullable Cause newCause) {
-    return new World(state, variables, deadlineNs, newCause);
+    return new World(state, variables, deadlineNs, newCause, owed);
+  }
+
+  World owing(int failures) {
+    int kept = Math.min(failures, MOST_OWED);
+    return kept == owed ? this : new World(state, variables, deadlineNs, cause, kept);
   }
 
   /** Returns what is left of this world if its timer has not fired by a time, if anything is. */
@@ -64,17 +79,30 @@ record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cau
     }
     return deadlineNs.high() <= timeNs
         ? null
-        : new World(state, variables, Value.between(timeNs + 1, deadlineNs.high()), cause);
+        : new World(state, variables, Value.between(timeNs + 1, deadlineNs.high()), cause, owed);
+  }
+
+  /** The same, given when it entered a state whose timer, if any, has a fixed duration. */
+  World enteredAt(Value timeNs, RuleVersion rule) {
+    if (!isLive() || !rule.timer(state).exists()) {
+      return this;
+    }
+    long firstNs = Math.max(timeNs.high(), rule.timer(state).fixedDeadlineNs(timeNs.low()));
+    Value dueNs = Value.between(firstNs, rule.timer(state).fixedDeadlineNs(timeNs.high()));
+    return new World(state, variables, dueNs, cause, owed);
   }
 
   /** A set of worlds keeps one of each kind: that is what bounds it. */
   boolean isSameKind(World other) {
-    return state == other.state && isPlain() == other.isPlain();
+    return state == other.state
+        && isPlain() == other.isPlain()
+        && (isPlain() || owed == other.owed);
   }
 
   /** Whether this includes all that the other does, and for at least as long. */
   boolean covers(World other) {
     if (state != other.state
+        || owed > other.owed
         || !deadlineNs.covers(other.deadlineNs)
         || (cause != null && (other.cause == null || !cause.covers(other.cause)))) {
       return false;
@@ -93,7 +121,8 @@ record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cau
         state,
         join(variables, other.variables),
         deadlineNs.join(other.deadlineNs),
-        cause == null || other.cause == null ? null : cause.join(other.cause));
+        cause == null || other.cause == null ? null : cause.join(other.cause),
+        Math.min(owed, other.owed));
   }
 
   static Value[] join(Value[] left, Value[] right) {

@@ -1,28 +1,24 @@
 package io.slicewatch.engine.races;
 
-import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.TICK_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.EveryHistory;
 import io.slicewatch.reference.RandomSlices;
 import io.slicewatch.reference.RandomSlices.Mishap;
 import io.slicewatch.reference.UncertainSlice;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Compares the engine with brute force, on short slices with races, drops and gaps.
@@ -46,25 +42,25 @@ final class EveryHistoryTest {
   @ParameterizedTest
   @CsvSource({
     "EXAMPLES, RACES, 97.6",
-    "EXAMPLES, DROPS, 99.3",
-    "EXAMPLES, CLOSED_GAPS, 75.7",
-    "EXAMPLES, OPEN_GAP, 55.1",
-    "EXAMPLES, ALL, 71.4",
+    "EXAMPLES, DROPS, 100.0",
+    "EXAMPLES, CLOSED_GAPS, 93.4",
+    "EXAMPLES, OPEN_GAP, 97.2",
+    "EXAMPLES, ALL, 76.6",
     "FORMS, RACES, 98.4",
     "FORMS, DROPS, 100.0",
-    "FORMS, CLOSED_GAPS, 97.0",
-    "FORMS, OPEN_GAP, 93.6",
-    "FORMS, ALL, 90.7",
+    "FORMS, CLOSED_GAPS, 98.5",
+    "FORMS, OPEN_GAP, 95.2",
+    "FORMS, ALL, 90.9",
     "MACHINES, RACES, 97.7",
-    "MACHINES, DROPS, 97.3",
-    "MACHINES, CLOSED_GAPS, 62.5",
-    "MACHINES, OPEN_GAP, 53.1",
-    "MACHINES, ALL, 59.6",
+    "MACHINES, DROPS, 97.5",
+    "MACHINES, CLOSED_GAPS, 75.6",
+    "MACHINES, OPEN_GAP, 66.1",
+    "MACHINES, ALL, 62.8",
     "ANY, RACES, 99.0",
     "ANY, DROPS, 98.5",
-    "ANY, CLOSED_GAPS, 89.0",
-    "ANY, OPEN_GAP, 87.7",
-    "ANY, ALL, 86.1"
+    "ANY, CLOSED_GAPS, 89.9",
+    "ANY, OPEN_GAP, 88.7",
+    "ANY, ALL, 86.6"
   })
   void noViolationIsFalseAndNoFewerCertainFailuresAreViolations(
       Rules rules, Mishap mishap, double leastPercent) {
@@ -74,7 +70,7 @@ final class EveryHistoryTest {
     for (int seed : RandomCase.seeds(SEEDS).toArray()) {
       UncertainSlice slice = draw(rules, mishap, seed);
       EveryHistory histories = new EveryHistory(slice);
-      List<Long> violationsNs = violationsNs(slice, seed);
+      List<Long> violationsNs = new ToldSlice(slice, seed).violationsNs();
       List<Long> certainNs = histories.certainAmong(histories.failingStepsNs());
       if (!histories.certainAmong(violationsNs).equals(violationsNs)) {
         falsehoods.add(describe(seed, slice, violationsNs, certainNs));
@@ -93,6 +89,47 @@ final class EveryHistoryTest {
     }
   }
 
+  /** The oracle is not told of the news that changes no history. */
+  @ParameterizedTest
+  @EnumSource
+  void norDoesOneStandAfterLateNewsOrASilenceThatHeldNothing(Rules rules) {
+    List<String> falsehoods = new ArrayList<>();
+    for (int seed : RandomCase.seeds(SEEDS / 2).toArray()) {
+      UncertainSlice slice = draw(rules, Mishap.values()[seed % Mishap.values().length], seed);
+      EveryHistory histories = new EveryHistory(slice);
+      for (ToldSlice told :
+          List.of(
+              new ToldSlice(slice, seed).withEmptySilence(),
+              new ToldSlice(slice, seed).withFirstGapLate())) {
+        List<Long> violationsNs = told.violationsNs();
+        List<Long> certainNs = histories.certainAmong(violationsNs);
+        if (!certainNs.equals(violationsNs)) {
+          falsehoods.add(describe(seed, told, violationsNs, certainNs));
+        }
+      }
+    }
+    assertThat(falsehoods).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void verdictsDoNotDependOnBatchesRestartsOrSplits(Rules rules) {
+    for (int seed : RandomCase.seeds(SEEDS / 2).toArray()) {
+      UncertainSlice slice = draw(rules, Mishap.values()[seed % Mishap.values().length], seed);
+      ToldSlice told = new ToldSlice(slice, seed).withEmptySilence();
+      assertThat(failures(told.shards(1).shaken(new SplittableRandom(seed), TICK_NS)))
+          .as("seed %d: %s", seed, told)
+          .isEqualTo(failures(told.shards(MOST_EVENTS).whole()));
+    }
+  }
+
+  private static Set<String> failures(RacingShards shards) {
+    return shards.verdicts.stream()
+        .filter(verdict -> verdict.isViolation() || verdict.suspect())
+        .map(Verdict::toJson)
+        .collect(Collectors.toSet());
+  }
+
   private static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
     RandomSlices slices = new RandomSlices(new SplittableRandom(seed));
     RuleSet rules =
@@ -105,41 +142,8 @@ final class EveryHistoryTest {
     return slices.slice(rules, mishap, MOST_EVENTS);
   }
 
-  private static List<Long> violationsNs(UncertainSlice slice, int seed) {
-    return shards(slice, seed, 1000).whole().verdicts.stream()
-        .filter(verdict -> verdict.isViolation() && verdict.binding().equals(slice.binding()))
-        .map(Verdict::timeNs)
-        .filter(timeNs -> timeNs <= END_NS)
-        .sorted()
-        .toList();
-  }
-
-  /** The engine takes short cuts under an overflow, so for odd seeds each closed gap is one. */
-  private static RacingShards shards(UncertainSlice slice, int seed, int entryEvents) {
-    List<Stamped> events = new ArrayList<>();
-    Map<Stamped, Long> dropped = new HashMap<>();
-    for (UncertainSlice.Event event : slice.events()) {
-      events.add(new Stamped(event.stamped(), event.boundNs(), event.boundNs(), Tags.NONE));
-      if (event.isDropped()) {
-        dropped.put(events.getLast(), event.stamped().timeNs());
-      }
-    }
-    List<GapNotice> notices = new ArrayList<>();
-    Gap.Reason ifClosed = seed % 2 == 0 ? Gap.Reason.DIED : Gap.Reason.OVERFLOW;
-    for (UncertainSlice.Gap given : slice.gaps()) {
-      Gap.Reason reason = given.staysOpen() ? Gap.Reason.SILENT : ifClosed;
-      Gap gap = new Gap(notices.size() + 1L, "gone", given.types(), given.fromNs(), reason);
-      notices.add(
-          given.staysOpen()
-              ? new GapNotice.Opened(given.fromNs(), gap)
-              : new GapNotice.Stretch(given.fromNs(), gap, given.untilNs()));
-    }
-    return new RacingShards(Program.of(slice.rules()), events, END_NS + TICK_NS, entryEvents)
-        .withGaps(dropped, notices);
-  }
-
   private static String describe(
-      int seed, UncertainSlice slice, List<Long> violationsNs, List<Long> certainNs) {
+      int seed, Object slice, List<Long> violationsNs, List<Long> certainNs) {
     return "%nseed %d: violations at %s ms, certain failures at %s%n%s"
         .formatted(
             seed,

@@ -1,0 +1,98 @@
+package io.slicewatch.engine.races;
+
+import static io.slicewatch.reference.UncertainSlice.END_NS;
+import static io.slicewatch.reference.UncertainSlice.START_NS;
+import static io.slicewatch.reference.UncertainSlice.TICK_NS;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.reference.UncertainSlice;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** An {@link UncertainSlice} as the events and notices that tell an engine of it. */
+final class ToldSlice {
+  private final UncertainSlice slice;
+  private final SplittableRandom random;
+  private final List<Stamped> events = new ArrayList<>();
+  private final Map<Stamped, Long> dropped = new HashMap<>();
+  private final List<GapNotice> notices = new ArrayList<>();
+
+  /** The engine takes short cuts under an overflow, so for odd seeds each closed gap is one. */
+  ToldSlice(UncertainSlice slice, int seed) {
+    this.slice = slice;
+    this.random = new SplittableRandom(~seed);
+    for (UncertainSlice.Event event : slice.events()) {
+      events.add(new Stamped(event.stamped(), event.boundNs(), event.boundNs(), Tags.NONE));
+      if (event.isDropped()) {
+        dropped.put(events.getLast(), event.stamped().timeNs());
+      }
+    }
+    Gap.Reason ifClosed = seed % 2 == 0 ? Gap.Reason.DIED : Gap.Reason.OVERFLOW;
+    for (UncertainSlice.Gap given : slice.gaps()) {
+      Gap.Reason reason = given.staysOpen() ? Gap.Reason.SILENT : ifClosed;
+      Gap gap = gap(given.types(), given.fromNs(), reason);
+      notices.add(
+          given.staysOpen()
+              ? new GapNotice.Opened(given.fromNs(), gap)
+              : new GapNotice.Stretch(given.fromNs(), gap, given.untilNs()));
+    }
+  }
+
+  private Gap gap(List<String> types, long fromNs, Gap.Reason reason) {
+    long id = notices.size() + 1L;
+    return new Gap(id, "gone" + id, types, fromNs, reason);
+  }
+
+  /** Adds a source that is silent for a while, and returns with no event. */
+  ToldSlice withEmptySilence() {
+    List<Trigger> triggers = slice.rule().triggers();
+    String type = triggers.get(random.nextInt(triggers.size())).event();
+    Gap gap = gap(List.of(type), later(START_NS), Gap.Reason.SILENT);
+    long returnNs = later(gap.fromNs());
+    notices.add(new GapNotice.Opened(gap.fromNs(), gap));
+    notices.add(new GapNotice.Ended(returnNs, gap.id(), returnNs, true));
+    return this;
+  }
+
+  /** Tells of the first gap, if that is closed, only after its time has been judged. */
+  ToldSlice withFirstGapLate() {
+    if (!notices.isEmpty() && notices.getFirst() instanceof GapNotice.Stretch first) {
+      notices.set(0, new GapNotice.Stretch(later(first.untilNs()), first.gap(), first.untilNs()));
+    }
+    return this;
+  }
+
+  private long later(long timeNs) {
+    return timeNs + random.nextLong(1, 10 * TICK_NS);
+  }
+
+  RacingShards shards(int entryEvents) {
+    return new RacingShards(Program.of(slice.rules()), events, END_NS + TICK_NS, entryEvents)
+        .withGaps(dropped, notices);
+  }
+
+  /** The times, in order, of the binding's violations that are not withdrawn. */
+  List<Long> violationsNs() {
+    RacingShards shards = shards(events.size()).whole();
+    List<Verdict> withdrawn = shards.withdrawn();
+    return shards.verdicts.stream()
+        .filter(verdict -> verdict.isViolation() && !withdrawn.contains(verdict))
+        .filter(verdict -> verdict.binding().equals(slice.binding()) && verdict.timeNs() <= END_NS)
+        .map(Verdict::timeNs)
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return slice + "\n  told as " + notices;
+  }
+}
