@@ -54,6 +54,7 @@ final class VersionHistory {
 
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
+  long removedNs = Long.MAX_VALUE;
 
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;
@@ -72,6 +73,13 @@ final class VersionHistory {
 
   void addText(long timeNs, Rule text) {
     texts.put(timeNs, isOfFirstRelease ? FirstRelease.withStates(text) : text);
+  }
+
+  /** The time of the last adjustment or successor, or the least time if there is none. */
+  long lastEditNs() {
+    return successors.isEmpty()
+        ? (texts.size() == 1 ? Long.MIN_VALUE : texts.lastKey())
+        : successors.lastKey();
   }
 
   /** The triggers, which are the same in every text. */
@@ -98,14 +106,23 @@ final class VersionHistory {
     }
   }
 
+  void removeAt(long timeNs) {
+    removedNs = untilNs == Long.MAX_VALUE ? timeNs : removedNs;
+    stopAt(timeNs);
+  }
+
   void stopAt(long timeNs) {
     untilNs = Math.min(untilNs, timeNs);
   }
 
   /** The names of an event's fields that the newest text binds or reads. */
   Set<String> fieldsUsed(String event) {
+    return fieldsUsed(texts.lastEntry().getValue(), event);
+  }
+
+  static Set<String> fieldsUsed(Rule text, String event) {
     Set<String> used = new HashSet<>();
-    for (State state : texts.lastEntry().getValue().states()) {
+    for (State state : text.states()) {
       for (Transition line : state.on()) {
         for (Trigger trigger : line.triggers()) {
           if (trigger.event().equals(event)) {
