@@ -266,10 +266,9 @@ final class Replay {
    * An instance with no variables can differ from its row only by an arrow since the doubt began.
    */
   private List<World> enteredInDoubt(long timeNs) {
-    Value enteredNs =
-        Value.between(Math.min(timeNs, standing.fromNs()) - walk.leeway.errorNs(), timeNs);
+    long firstNs = Standing.earlier(Math.min(timeNs, standing.fromNs()), walk.leeway.errorNs());
     List<World> worlds = shape.anything.in(shape.states(true).all, timeNs, causeAt(timeNs));
-    worlds.replaceAll(world -> world.enteredAt(enteredNs, shape.version));
+    worlds.replaceAll(world -> world.enteredAt(Value.between(firstNs, timeNs), shape.version));
     return worlds;
   }
 

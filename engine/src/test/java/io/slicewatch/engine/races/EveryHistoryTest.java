@@ -55,7 +55,7 @@ final class EveryHistoryTest {
     "MACHINES, DROPS, 97.5",
     "MACHINES, CLOSED_GAPS, 75.6",
     "MACHINES, OPEN_GAP, 66.1",
-    "MACHINES, ALL, 62.8",
+    "MACHINES, ALL, 62.6",
     "ANY, RACES, 99.0",
     "ANY, DROPS, 98.5",
     "ANY, CLOSED_GAPS, 89.9",
