@@ -213,7 +213,6 @@ final class Cases {
    * as if each gap were wider.
    */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
-
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null
