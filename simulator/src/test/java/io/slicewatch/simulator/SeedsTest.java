@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.testing.KnownBug;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,26 @@ class SeedsTest {
     if (bug != null) {
       abort("known bug " + bug + ": " + outcome.report());
     }
+    assertThat(outcome.passed()).as(outcome::report).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "N520", always = false)
+  void theScoutAgreesWithTheEngineWhenASecondHostIsLost() {
+    Set<Fault> faults =
+        EnumSet.of(
+            Fault.MOVE_LOG,
+            Fault.ADD_LANE,
+            Fault.MOVE_SOURCES,
+            Fault.SOURCE_RESTART,
+            Fault.SOURCE_CRASH,
+            Fault.SOURCE_STRAGGLES,
+            Fault.SOURCE_CUT_OFF,
+            Fault.SOURCE_HOST_LOSS,
+            Fault.SOURCE_OVERFLOW,
+            Fault.SOURCE_VANISHES,
+            Fault.DISMISSAL);
+    Outcome outcome = run(520_205, faults);
     assertThat(outcome.passed()).as(outcome::report).isTrue();
   }
 
