@@ -126,6 +126,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [W18](W18-misread-feeds.md) | fixed | a CloudEvent's source was taken for one emitter, and a newest-first file had its ties backwards |
 | [W19](W19-clock-behind-holds-rules.md) | fixed | a client whose clock was an hour behind held up every deadline |
 | [W20](W20-no-agent.md) | fixed | with no agent, `emit` said true for ever, and a clean trace was a violation |
+| [W21](W21-certain-violations-under-a-gap.md) | fixed | under a gap, certain violations of "never both" were only suspects |
 | [W22](W22-late-failures-reach-nobody.md) | fixed | a late event that broke a rule reached no destination |
 | [W23](W23-races-that-meet-other-doubt.md) | partly fixed | false violations where a race met a drop, an overflow or a stored time |
 | [W24](W24-a-time-passed-for-a-proof.md) | fixed | a tag that was only a time passed for a proof |

@@ -147,7 +147,7 @@ class OldDataFoldersTest {
 
   /** What becomes of such a checkpoint depends on its cut, and the twins' cuts differ. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-doubt", "baf7057"})
+  @ValueSource(strings = {"0.1.0-doubt", "baf7057", "8f41992a"})
   void twinsUpgradeOneOldCheckpointBetweenThem(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);

@@ -26,7 +26,7 @@ final class Chunks {
   static final int DOUBTS = 4;
   static final int RACES = 5;
 
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** The last version whose runs of rows do not state their widths. */
   static final int WITHOUT_WIDTHS = 4;

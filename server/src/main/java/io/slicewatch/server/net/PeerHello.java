@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record PeerHello(
     long clusterId, long branch, long folder, int from, int to, Traffic traffic, String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
-  static final int MAGIC = 0x8A535704;
+  static final int MAGIC = 0x8A535705;
 
   /** Comes before a peer's TLS handshake, so that this need not queue behind clients'. */
   static final int BEFORE_TLS = 0x8B535701;
