@@ -87,7 +87,8 @@ final class SourceGaps {
    */
   void doubtCountingBack(Source source, long earliestNs) {
     long untilNs = clock.guess().overlapUntilNs();
-    boolean isNew = source.ref() >= 0 || source.taken == 0 || source.firstSeenNs >= clock.guess().atNs();
+    boolean isNew =
+        source.ref() >= 0 || source.taken == 0 || source.firstSeenNs >= clock.guess().atNs();
     if (isNew && earliestNs <= untilNs) {
       long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
       stretch(source.info.name(), source.awaitedTypes(), fromNs, untilNs, Gap.Reason.CLOCK);
