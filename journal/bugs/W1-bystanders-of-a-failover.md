@@ -22,6 +22,9 @@ were called silent, and had 67 and 295 events refused as late, in two runs of tw
 | Have the handshake threads tell the lanes | They run at a low priority, so they are starved exactly when they have something to tell. The lanes ask instead |
 | Stop the count while the queue is not empty | With many HTTPS clients it may never be, though nobody waits long |
 
+**The first form could stop the count for good.** In one run of the fault check, a restarted node counted no silence for 110 s, so a vanished source held its rule. A client left the list when its handler heard that it had closed, but
+Netty tells no handler of a channel that closes between two threads. That cause is from reading. The list now asks the oldest channel whether it is open, and needs no word.
+
 **Tests.** `BystanderTest`, which also demands the gap once the crowd has passed and the source is truly silent, and `WaitingClientsTest`.
 
 **Cost.** A source that dies during a failover is waited for until the crowd has passed, and then for the usual time.

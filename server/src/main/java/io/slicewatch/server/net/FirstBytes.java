@@ -138,7 +138,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void startTls(Channel channel, Guard guard) {
     awaitsHandshake = false;
-    leaveHandshakeQueue();
+    QUEUED_HELLOS.release(closer);
+    services.listeners().waiting.remove(channel);
     tls = guard.newServerHandler(channel.alloc());
     tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
     var _ = tls.handshakeFuture().addListener(_ -> forgetIfIdle(channel));
@@ -146,11 +147,6 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     ByteBuf handshake = received.copy();
     received.clear().capacity(0);
     channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
-  }
-
-  private void leaveHandshakeQueue() {
-    QUEUED_HELLOS.release(closer);
-    services.listeners().waiting.remove(this);
   }
 
   private void forgetIfIdle(Channel channel) {
@@ -170,7 +166,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
       greetings.began(channel);
-      services.listeners().waiting.add(this, System.nanoTime());
+      services.listeners().waiting.add(channel, System.nanoTime());
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (Protocol.isEmitter(magic)) {
       refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
@@ -298,7 +294,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void decide() {
     decided = true;
-    leaveHandshakeQueue();
+    QUEUED_HELLOS.release(closer);
     if (timeout != null) {
       timeout.cancel(false);
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,18 +14,22 @@ final class WaitingClients {
   /** Shorter waits are usual on a node with many HTTPS clients, and make no source look silent. */
   private static final long LONG_NS = Duration.ofMillis(50).toNanos();
 
-  private final SequencedMap<Object, Long> sinceNs = new LinkedHashMap<>();
+  private final SequencedMap<Channel, Long> sinceNs = new LinkedHashMap<>();
 
-  synchronized void add(Object client, long nowNs) {
+  synchronized void add(Channel client, long nowNs) {
     sinceNs.put(client, nowNs);
   }
 
-  synchronized void remove(Object client) {
+  synchronized void remove(Channel client) {
     sinceNs.remove(client);
   }
 
   synchronized boolean anyWaitsLong(long nowNs) {
-    Map.Entry<Object, Long> oldest = sinceNs.firstEntry();
+    // A channel that closes on its way between two threads tells none of its handlers.
+    while (!sinceNs.isEmpty() && !sinceNs.sequencedKeySet().getFirst().isActive()) {
+      sinceNs.pollFirstEntry();
+    }
+    Map.Entry<Channel, Long> oldest = sinceNs.firstEntry();
     return oldest != null && nowNs - oldest.getValue() > LONG_NS;
   }
 }
