@@ -39,6 +39,7 @@ class RefusedPostsTest {
           "syntax",
           "array",
           "parameter",
+          "fast",
           "order",
           "huge",
           "key",
@@ -99,6 +100,18 @@ class RefusedPostsTest {
     assertThat(bad.status()).isEqualTo(400);
     assertThat(bad.body()).contains("\"line\":2", "\"field\":\"amount\"");
     assertThat(audit("value")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unpaid");
+  }
+
+  /** The payment is dated after the audit, but its clock may be off by a minute. */
+  @Test
+  void aWrongParameterDoesNotCostTheStatedError() {
+    order("fast");
+    long aheadNs = second.get("/v1/time").json().path("time_ns").asLong() + 950_000_000;
+    String paid = payment("fast", "a", "1,\"time\":" + aheadNs);
+
+    assertThat(second.post("/v1/events?error_ms=60000&max_dely_ms=0", paid).status()).isEqualTo(400);
+
+    assertThat(audit("fast")).contains("a unsure").doesNotContain("a unpaid");
   }
 
   @Test

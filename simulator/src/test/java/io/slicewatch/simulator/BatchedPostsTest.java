@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.slicewatch.wire.Tag;
+import io.slicewatch.testing.KnownBug;
 
 /** Posts that give their events' times, and say that their senders may hold an event for 5 s. */
 class BatchedPostsTest extends ClusterScenario {
@@ -182,6 +185,49 @@ class BatchedPostsTest extends ClusterScenario {
 
     assertThat(keysOf(Verdict::isViolation)).containsExactly("planted");
     assertThat(keysOf(verdict -> verdict.withdraws() != null)).isEmpty();
+  }
+
+  /** The capture's post is refused for having a time but no delay, and its clock may be fast. */
+  @ParameterizedTest
+  @CsvSource({"1095, false", "1130, true"})
+  void aTimeInAPostThatMayHaveNoneHasTheUsualError(long capturedMs, boolean isViolation) {
+    post(0, at(0, "auth", "hold", "a", new Posted(RULES)).unnumbered());
+    run(1100);
+    long nowNs = world.host(0).monotonicNs();
+    Post capture = at(capturedMs, "pay", "capture", "a", new Posted(RULES)).unnumbered();
+    operator.ask(PostDesk.address(0), new PostDesk.Submit(capture, true, false, nowNs, nowNs), _ -> {});
+    run(10_000);
+
+    assertThat(keysOf(isViolation ? Verdict::isViolation : Verdict::suspect)).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"door", ""})
+  void theAnswersTagProvesAnOrder(String source) {
+    run(1000);
+    openAfter(post(0, at(0, source, "lock", "a", new Posted(RULES)).unnumbered()).tag());
+
+    assertThat(keysOf(Verdict::isViolation)).containsExactly("a");
+  }
+
+  @Test
+  @KnownBug("N664")
+  void soDoesThatOfARetry() {
+    run(1000);
+    Post lock = at(0, "door", "lock", "a", new Posted(RULES)).as(Post.Numbering.KEY, 1, 7, null);
+    post(0, lock);
+    openAfter(post(2, lock).tag());
+
+    assertThat(keysOf(Verdict::isViolation)).containsExactly("a");
+  }
+
+  private void openAfter(Tag locked) {
+    Post open = at(0, "visitor", "open", "a", new Posted(RULES)).unnumbered();
+    Post.Line line = open.parts().getFirst().lines().getFirst();
+    Post.Line tagged = new Post.Line(0, line.schema(), line.timeNs(), locked.timeNs(), false, -1, line.offset(), line.length(), locked.giver());
+    Post.Part part = new Post.Part("visitor", Post.Numbering.NODE, 0, 0, null, List.of(tagged));
+    post(1, new Post(open.schemas(), List.of(part), open.values(), null));
+    run(8000);
   }
 
   @Test

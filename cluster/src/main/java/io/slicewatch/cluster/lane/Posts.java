@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +201,8 @@ final class Posts {
     Post.Loan loan = loanOf(post, refusedFromNs);
     Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
-    Tag tag = settledNs > 0 ? new Tag(settledNs, loan.incarnation()) : tagOf(first, nowNs);
+    long giver = post.hasBatchedTimes() && hasNoOrder(first) ? Sources.unordered(loan.incarnation()) : loan.incarnation();
+    Tag tag = settledNs > 0 ? new Tag(settledNs, giver) : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
     return new Post.Taken(repeated, doubtful, refused, tag, tag.timeNs() + 1 + 4 * errorNs);
@@ -278,12 +280,16 @@ final class Posts {
    * that give times have a clock each, and so may all the lines that name no source.
    */
   private static Post.Part onItsOwnClock(Post.Part part, Post.Part first, Stamps stamps) {
-    if (part.source().isEmpty() && part.numbering() != Post.Numbering.CLIENT) {
+    if (hasNoOrder(part)) {
       return part.unordered(stamps::timeNs);
     }
     long own =
         Hashing.komihash5_0().hashLongLongToLong(part.incarnation(), Post.hash(part.source()));
     return part.source().equals(first.source()) ? part : part.numbered(own, part.firstSequence());
+  }
+
+  private static boolean hasNoOrder(Post.Part part) {
+    return part.source().isEmpty() && part.numbering() != Post.Numbering.CLIENT;
   }
 
   /**

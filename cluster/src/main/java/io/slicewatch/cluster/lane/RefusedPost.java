@@ -111,6 +111,9 @@ final class RefusedPost {
     long heldSinceNs = arrival.earliestNs() - errorNs - post.reachNs();
     long earliestNs = Math.max(1, own == null ? heldSinceNs : promisedNs + 1);
     errorNs = post.batching() == null ? errorNs : Math.max(errorNs, post.batching().errorNs());
+    // A line may have a time though its post should have none. That may be why it was refused.
+    boolean statesError = own != null || post.batching() != null;
+    long timeErrorNs = statesError ? errorNs : Math.max(errorNs, Protocol.DEFAULT_OWN_ERROR_NS);
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
     long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
     for (Post.Part part : post.parts()) {
@@ -132,8 +135,8 @@ final class RefusedPost {
                 schema, 1, earliestNs, earliestNs, Math.max(latestNs, Math.min(liftedNs, boundNs)));
         if (line.timeNs() > 0 && timeNs <= aheadNs) {
           lastNs = own == null ? 0 : timeNs;
-          long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
-          span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);
+          long earlyNs = Math.max(1, timeErrorNs == 0 ? timeNs : line.timeNs() - timeErrorNs);
+          span = new Span(schema, 1, timeNs, earlyNs, timeNs + timeErrorNs);
           span = own == null ? span : span.before(Math.max(laterNs[i], earliestNs));
         }
         events.merge(eventOf(post, part, line), span, Span::with);

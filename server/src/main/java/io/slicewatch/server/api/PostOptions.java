@@ -105,7 +105,7 @@ record PostOptions(
         call.number("sequence", 0, Long.MAX_VALUE / 2),
         numbered ? null : key,
         ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed, pauses) : null,
-        isBatched ? batching(call, errorNs) : null,
+        isBatched ? batching(call.number("max_delay_ms", 0, MAX_DELAY_MS), errorNs) : null,
         onArrival,
         listed);
   }
@@ -114,20 +114,25 @@ record PostOptions(
   static PostOptions ofRefused(Call call) {
     String source = call.parameter("source");
     boolean fits = source != null && source.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES;
-    Post.Batching batching;
-    try {
-      boolean isBatched = call.parameter("max_delay_ms") != null;
-      batching = isBatched ? batching(call, Protocol.DEFAULT_OWN_ERROR_NS) : null;
-    } catch (HttpFailure wrongToo) {
-      batching = null;
-    }
+    boolean isTimed = call.parameter("max_delay_ms") != null || call.parameter("error_ms") != null;
+    long errorMs = numberOr(call, "error_ms", DEFAULT_ERROR_MS, MAX_ERROR_MS);
+    long delayMs = numberOr(call, "max_delay_ms", 0, MAX_DELAY_MS);
+    Post.Batching batching = isTimed ? batching(delayMs, MILLISECONDS.toNanos(errorMs)) : null;
     return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null);
   }
 
+  /** A number that is too large counts as the most, and any other wrong one as absent. */
+  private static long numberOr(Call call, String name, long absent, long most) {
+    try {
+      return Math.min(most, call.number(name, absent, Long.MAX_VALUE));
+    } catch (HttpFailure wrongToo) {
+      return absent;
+    }
+  }
+
   /** Nothing orders two posts' events that have one time, so even exact times must race then. */
-  private static Post.Batching batching(Call call, long errorNs) {
-    long maxDelayNs = MILLISECONDS.toNanos(call.number("max_delay_ms", 0, MAX_DELAY_MS));
-    return new Post.Batching(maxDelayNs, Math.max(1, errorNs));
+  private static Post.Batching batching(long maxDelayMs, long errorNs) {
+    return new Post.Batching(MILLISECONDS.toNanos(maxDelayMs), Math.max(1, errorNs));
   }
 
   /** Numbers a body's events as these options say. */
