@@ -109,7 +109,8 @@ class RefusedPostsTest {
     long aheadNs = second.get("/v1/time").json().path("time_ns").asLong() + 950_000_000;
     String paid = payment("fast", "a", "1,\"time\":" + aheadNs);
 
-    assertThat(second.post("/v1/events?error_ms=60000&max_dely_ms=0", paid).status()).isEqualTo(400);
+    assertThat(second.post("/v1/events?error_ms=60000&max_dely_ms=0", paid).status())
+        .isEqualTo(400);
 
     assertThat(audit("fast")).contains("a unsure").doesNotContain("a unpaid");
   }

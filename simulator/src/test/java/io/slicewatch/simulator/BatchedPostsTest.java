@@ -10,7 +10,9 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +20,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.slicewatch.wire.Tag;
-import io.slicewatch.testing.KnownBug;
 
 /** Posts that give their events' times, and say that their senders may hold an event for 5 s. */
 class BatchedPostsTest extends ClusterScenario {
@@ -195,7 +195,8 @@ class BatchedPostsTest extends ClusterScenario {
     run(1100);
     long nowNs = world.host(0).monotonicNs();
     Post capture = at(capturedMs, "pay", "capture", "a", new Posted(RULES)).unnumbered();
-    operator.ask(PostDesk.address(0), new PostDesk.Submit(capture, true, false, nowNs, nowNs), _ -> {});
+    operator.ask(
+        PostDesk.address(0), new PostDesk.Submit(capture, true, false, nowNs, nowNs), _ -> {});
     run(10_000);
 
     assertThat(keysOf(isViolation ? Verdict::isViolation : Verdict::suspect)).containsExactly("a");
@@ -224,7 +225,17 @@ class BatchedPostsTest extends ClusterScenario {
   private void openAfter(Tag locked) {
     Post open = at(0, "visitor", "open", "a", new Posted(RULES)).unnumbered();
     Post.Line line = open.parts().getFirst().lines().getFirst();
-    Post.Line tagged = new Post.Line(0, line.schema(), line.timeNs(), locked.timeNs(), false, -1, line.offset(), line.length(), locked.giver());
+    Post.Line tagged =
+        new Post.Line(
+            0,
+            line.schema(),
+            line.timeNs(),
+            locked.timeNs(),
+            false,
+            -1,
+            line.offset(),
+            line.length(),
+            locked.giver());
     Post.Part part = new Post.Part("visitor", Post.Numbering.NODE, 0, 0, null, List.of(tagged));
     post(1, new Post(open.schemas(), List.of(part), open.values(), null));
     run(8000);

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +201,10 @@ final class Posts {
     Post.Loan loan = loanOf(post, refusedFromNs);
     Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
-    long giver = post.hasBatchedTimes() && hasNoOrder(first) ? Sources.unordered(loan.incarnation()) : loan.incarnation();
+    long giver =
+        post.hasBatchedTimes() && hasNoOrder(first)
+            ? Sources.unordered(loan.incarnation())
+            : loan.incarnation();
     Tag tag = settledNs > 0 ? new Tag(settledNs, giver) : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
