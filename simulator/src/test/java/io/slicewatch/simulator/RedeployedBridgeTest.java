@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.emitter.EmitterBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
@@ -91,6 +92,25 @@ class RedeployedBridgeTest extends ClusterScenario {
     run(2000);
 
     assertExactAfter(second);
+  }
+
+  @Test
+  void aSuccessorWaitsForTheSpoolOfOneThatNeverReachedTheCluster() {
+    var _ = first.pauseAsync();
+    placeOrders(5000);
+    EmitterBuilder builder = EmitterHost.small("bridge").ownTimes().declare(SHIP);
+    firstHost.start(builder).event(SHIP).at(shippedNs).set("id", "shipped").emit();
+    firstHost.host().kill();
+    firstHost.host().boot();
+    Emitter third = firstHost.start(builder);
+    third.promise(world.trueTimeNs());
+    run(2000);
+    var _ = firstHost.adoptSpools();
+    keepUp(third, 40_000);
+
+    assertThat(violated()).containsExactly("planted");
+    assertThat(subscriber.verdicts()).hasSize(1);
+    assertThat(openBridges()).hasSize(1);
   }
 
   @Test

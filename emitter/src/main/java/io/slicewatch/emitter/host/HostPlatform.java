@@ -1,5 +1,7 @@
 package io.slicewatch.emitter.host;
 
+import io.slicewatch.emitter.spool.Spool;
+import java.util.function.Predicate;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.spool.SpoolMemory;
@@ -118,6 +120,11 @@ final class HostPlatform implements Platform {
   @Override
   public SpoolMemory allocate(int bytes, long likelyPeakBytes) {
     return spools.create(bytes, likelyPeakBytes);
+  }
+
+  @Override
+  public boolean hasLeftSpool(Predicate<Spool> condition) {
+    return LeftSpools.anyMatch(spools, condition);
   }
 
   @Override

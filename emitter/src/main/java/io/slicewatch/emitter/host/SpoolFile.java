@@ -29,6 +29,15 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
     }
   }
 
+  /** Maps a file only to read it, so one that an adopter has just deleted is not made again. */
+  static SpoolFile peek(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      long bytes = Math.min(file.size(), Integer.MAX_VALUE);
+      Path folder = Objects.requireNonNull(path.getParent());
+      return new SpoolFile(folder, path, file.map(FileChannel.MapMode.READ_ONLY, 0, bytes));
+    }
+  }
+
   @Override
   public long spareBytes() {
     return SpoolFiles.spareBytes(folder);

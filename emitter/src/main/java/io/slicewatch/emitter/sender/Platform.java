@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import java.util.function.Predicate;
 import io.slicewatch.emitter.spool.Spool;
 
 /**
@@ -94,4 +95,9 @@ public interface Platform extends Spool.Allocator {
 
   /** Tells the application's operator of a problem. */
   void warn(String message);
+
+  /** Returns whether another process has left such a spool on this host, which is not yet sent. */
+  default boolean hasLeftSpool(Predicate<Spool> condition) {
+    return false;
+  }
 }

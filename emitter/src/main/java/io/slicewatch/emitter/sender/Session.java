@@ -43,6 +43,7 @@ public final class Session extends Party {
 
   private final boolean sharesConnection;
   private final Flushes flushes;
+  private final UnheardPredecessor predecessor;
   private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
@@ -74,6 +75,7 @@ public final class Session extends Party {
     this.outbox = new Outbox(spool, clock, sender.clusterTime(), ring);
     this.ackRequests = new AckRequests(sender, outbox);
     this.flushes = new Flushes(outbox);
+    this.predecessor = new UnheardPredecessor(sender.platform(), spool, ring == null);
     this.sharesConnection = shares;
     this.wantsToClose = ring == null;
     this.pausedUntilNs = sender.nowNs();
@@ -276,7 +278,7 @@ public final class Session extends Party {
     if (lane == null || !lane.isOpen()) {
       return;
     }
-    if (state == State.APART && !isPaused()) {
+    if (state == State.APART && !isPaused() && !predecessor.isAwaited()) {
       outbox.rewind(0);
       lane.ask(
           outbox.hello(sender.nowNs(), handle, spool.visits().number(), outbox.nextSequence()));

@@ -365,6 +365,11 @@ public final class Spool {
     return Words.getLong(buffer, ACKNOWLEDGED);
   }
 
+  /** Returns whether a lane has acknowledged a record, and so is sure to know the source. */
+  public boolean hasBeenHeard() {
+    return acknowledgedSequence() > 0;
+  }
+
   void setAcknowledgedSequence(long sequence) {
     Words.publishLong(buffer, ACKNOWLEDGED, sequence);
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.world;
 
+import java.util.function.Predicate;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.sender.Platform;
@@ -166,6 +167,11 @@ public final class EmitterHost implements Platform {
     Memory memory = new Memory(ByteBuffer.allocateDirect(bytes));
     spools.add(memory);
     return memory;
+  }
+
+  @Override
+  public boolean hasLeftSpool(Predicate<Spool> condition) {
+    return spools.stream().map(Spool::open).filter(spool -> spool.source().pid() != pid()).anyMatch(condition);
   }
 
   @Override
