@@ -1,11 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.emitter.EmitterBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;

@@ -1,9 +1,8 @@
 package io.slicewatch.emitter.host;
 
-import io.slicewatch.emitter.spool.Spool;
-import java.util.function.Predicate;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.slicewatch.emitter.sender;
 
-import java.util.function.Predicate;
 import io.slicewatch.emitter.spool.Spool;
+import java.util.function.Predicate;
 
 /**
  * All that a {@link Sender} can reach: a clock, a thread, connections and memory for spools. A

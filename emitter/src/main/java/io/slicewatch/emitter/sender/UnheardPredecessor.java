@@ -27,7 +27,8 @@ final class UnheardPredecessor {
   boolean isAwaited() {
     if (!isOver) {
       sinceNs = sinceNs == null ? platform.monotonicNs() : sinceNs;
-      isOver = platform.monotonicNs() - sinceNs > LONGEST_WAIT_NS || !platform.hasLeftSpool(this::isOne);
+      isOver =
+          platform.monotonicNs() - sinceNs > LONGEST_WAIT_NS || !platform.hasLeftSpool(this::isOne);
     }
     return !isOver;
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.world;
 
-import java.util.function.Predicate;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.sender.Platform;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +171,10 @@ public final class EmitterHost implements Platform {
 
   @Override
   public boolean hasLeftSpool(Predicate<Spool> condition) {
-    return spools.stream().map(Spool::open).filter(spool -> spool.source().pid() != pid()).anyMatch(condition);
+    return spools.stream()
+        .map(Spool::open)
+        .filter(spool -> spool.source().pid() != pid())
+        .anyMatch(condition);
   }
 
   @Override
