@@ -25,8 +25,8 @@ class DelayedGapsTest extends Scenarios {
         Arguments.of("at most once", List.of(21, 50)),
         Arguments.of("at most once in any 30s", List.of(21, 30)),
         Arguments.of("at most once in any 30s", List.of(10, 30)),
-        Arguments.of("at most 2 times", List.of(21, 25, 30)),
-        Arguments.of("at most 2 times", List.of(21, 30, 100)));
+        Arguments.of("at most 2 times in any 2m", List.of(21, 25, 30)),
+        Arguments.of("at most 2 times in any 2m", List.of(21, 30, 100)));
   }
 
   @ParameterizedTest
