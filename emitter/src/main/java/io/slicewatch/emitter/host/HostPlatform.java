@@ -2,6 +2,7 @@ package io.slicewatch.emitter.host;
 
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,11 @@ final class HostPlatform implements Platform {
   @Override
   public SpoolMemory allocate(int bytes, long likelyPeakBytes) {
     return spools.create(bytes, likelyPeakBytes);
+  }
+
+  @Override
+  public boolean hasLeftSpool(Predicate<Spool> condition) {
+    return LeftSpools.anyMatch(spools, condition);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Spool;
+import java.util.function.Predicate;
 
 /**
  * All that a {@link Sender} can reach: a clock, a thread, connections and memory for spools. A
@@ -94,4 +95,9 @@ public interface Platform extends Spool.Allocator {
 
   /** Tells the application's operator of a problem. */
   void warn(String message);
+
+  /** Returns whether another process has left such a spool on this host, which is not yet sent. */
+  default boolean hasLeftSpool(Predicate<Spool> condition) {
+    return false;
+  }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,14 @@ public final class EmitterHost implements Platform {
     Memory memory = new Memory(ByteBuffer.allocateDirect(bytes));
     spools.add(memory);
     return memory;
+  }
+
+  @Override
+  public boolean hasLeftSpool(Predicate<Spool> condition) {
+    return spools.stream()
+        .map(Spool::open)
+        .filter(spool -> spool.source().pid() != pid())
+        .anyMatch(condition);
   }
 
   @Override
