@@ -24,6 +24,8 @@ took after the parent's case. That knows nothing of the races in the child's sli
 Such a child now gets a case of its own, in which it may be anything (`Losses.racesInChild`). A flag that says "has raced" would not do, since a child's case is forgotten once its worlds are its parent's.
 After that, 402,000 slices had no false violation. These also had refused and late events.
 
+My first form counted the parent's own races too. Those are true of every child, and which children are replayed depends on the batches, so twins differed. Another model's run of new seeds found that, in 121000168. Only a race of the child's own counts now.
+
 N62's rest, an inexact event just after a deadline that an exact drop started, did not reproduce. A later fix of V4 had closed it, and it now has a test.
 
 ## Stored times

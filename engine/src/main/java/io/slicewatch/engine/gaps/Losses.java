@@ -1,5 +1,10 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
+
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.races.RaceFacts;
+import java.util.stream.IntStream;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
@@ -82,13 +87,21 @@ final class Losses {
   }
 
   /**
-   * Whether a parent's event meets a race in a child's slice. The parent's case knows nothing of
-   * that, so the child must not take after it.
+   * Whether a parent's event meets a race of a child's own. The parent's case knows nothing of that,
+   * so the child must not take after it. A parent's race does not count: it is true of every child,
+   * and twins replay different ones.
    */
   private boolean racesInChild(Binding child, Occasion.Event event) {
-    return !cases.shape().isFlat()
-        && child.mask() != event.route().mask()
-        && edges.hasRaced(child, event);
+    RuleShape shape = cases.shape();
+    if (shape.isFlat() || !event.route().isLevel() || child.mask() == event.route().mask()) {
+      return false;
+    }
+    RaceFacts races = edges.races();
+    VerdictId step = event.id(VIOLATION, child);
+    return races.hasRacer(child, step, event.timeNs(), (other, _, _) -> shape.mask(other) == child.mask())
+        || (races.meetsOthers(step)
+            && IntStream.range(event.route().level(), shape.levelOf(child.mask()))
+                .noneMatch(up -> races.meetsOthers(event.id(VIOLATION, child.project(shape.levels[up])))));
   }
 
   private void take(Case doubt, Step step, Occasion.Event event, Stretch drop) {
