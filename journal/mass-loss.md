@@ -14,7 +14,7 @@ of making and storing a report. The reports had to go.
 - **The lane decides** (`lane.MassLoss`). It alone sees all of a source's drops, and what it logs is the same for every shard, twin
   and replay. Past 1,000 drops in a row, or in a second, it skips the records and logs one stretch an entry, with the size so far.
 - **Suspects are sampled by a hash of their IDs**, with a chance of 250 in the loss's size, for ten minutes. That needs no counter, so it
-  does not depend on how shards are cut. `inspect` answers for any one binding.
+  does not depend on how shards are cut. `inspect` answers for any one binding. That hid true violations, so it now starts only [at a million lost events](bugs/W6-small-mass-loss-hides-violations.md).
 - **Many sources share a gap** (`lane.SourceGaps`, `lane.GapPool`), after the first 32 in 10 s. Sources with the same types hold back the
   same violations, so waiting for the last of them loses little.
 - **Rows no longer take dropped events.** They did where the effect was certain, to make 100,000 keyed drops in a row cheap. Keyed drops
@@ -61,5 +61,4 @@ With 200 rules, three nodes of 1g and 3,000 sources killed without their spools,
 
 - A lost event still costs more than one on time, as the table shows. Its hold times out, builds a verdict that the sample then drops, and leaves
   a mark. The compiler also has cold code to compile.
-- Marks and cases count in the memory budget but do not go to disk.
 - `holds_end_with_account` keeps each hold whose settlement was lost for its 7 days.

@@ -24,5 +24,6 @@ removal is placed at the present, which is beyond that frontier.
 
 **Rejected.** Dropping the oldest held-back violations loses verdicts. Mapping doubt to files would hold eight times as much and then stop in the same way.
 
-**Left.** Doubt still does not go to disk, so it can stop the cluster until an operator acts. Retiring a source frees nothing, since its violations wait for a
-dismissal. The place of a dismissal is in the primary's memory, so after a failover the operator must dismiss again.
+**Later.** Held-back violations, cases and marks now go to disk: [W7](W7-held-back-fills-memory.md), [N413](N413-out-of-memory-after-a-dismissal.md). The way out above remains for a node whose disk is full too.
+
+**Left.** The place of a dismissal is in the primary's memory, so if a shard is out of memory at a failover, the operator must dismiss again.
