@@ -7,8 +7,8 @@ State: fixed
 **How it showed.** The `close` of an account with 400,000 holds was dropped. A minute later `gaps dismiss --all` was run. Three minutes after that a shard was still `out of memory`, and no new event was checked. No node died.
 That happened in two runs of three, on two builds.
 
-**Cause.** Each hold gets a case, which follows it in place of its row, and cases could not go to disk. The twins held 335 to 448 MB, and shards said `out of memory` from 20 s after the drop until the dismissal in one of two reruns.
-Both reruns then recovered, so the rest is from reading. A copy reads on to a dismissal only within its reserve, which a split or a checkpoint's copy can use up. And a dismissal need not free a case: a dropped event did happen, so what is certain about it stays.
+**Cause.** Each hold gets a case, which follows it in place of its row, and cases could not go to disk. The twins held 335 to 448 MB, and shards said `out of memory` until the dismissal, in two reruns of two.
+Both then recovered, so the rest is from reading. A copy reads on to a dismissal only within its reserve, which a split or a checkpoint's copy can use up. And a dismissal need not free a case: a dropped event did happen, so what is certain about it stays.
 
 **Fix.** Cases and marks are in a `SpillingMap`, as races are. They go to disk when spilling idle rows has not made room. Those of partial bindings stay, so that asking for a parent reads nothing.
 A dismissal goes through them a page at a time. In the same run the twins then held 113 MB, and no shard was out of memory at any reading.

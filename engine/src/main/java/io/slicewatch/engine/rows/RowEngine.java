@@ -21,7 +21,6 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.VerdictQueue;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.rules.program.Program;

@@ -1,4 +1,4 @@
-package io.slicewatch.engine.gaps;
+package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -12,7 +12,7 @@ import java.util.Map;
  * between two verdicts, but the reasoning about gaps cannot, and one dropped event may concern
  * millions of bindings. Their verdicts wait here, on disk if need be.
  */
-public final class VerdictQueue implements VerdictSink {
+final class VerdictQueue implements VerdictSink {
   /** A rule's rows give at most a few after the overflow, and those need not wait. */
   private static final int MOST_PAST_OVERFLOW = 256;
 
@@ -21,7 +21,7 @@ public final class VerdictQueue implements VerdictSink {
   private final Map<String, Pile> byRule = new HashMap<>();
   private int pastOverflow;
 
-  public VerdictQueue(VerdictSink sink, SpillSpace space) {
+  VerdictQueue(VerdictSink sink, SpillSpace space) {
     this.sink = sink;
     this.space = space;
   }
@@ -38,7 +38,7 @@ public final class VerdictQueue implements VerdictSink {
   }
 
   /** Hands on what the sink has room for, and tells whether that was all of a rule's. */
-  public boolean flush(String rule) {
+  boolean flush(String rule) {
     Pile waiting = byRule.get(rule);
     while (waiting != null && !sink.isOverflowing()) {
       waiting.takeFirst().forEach(verdict -> sink.accept(Verdict.fromBytes(verdict)));
