@@ -41,7 +41,7 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
      * Accepted events in the gap may have happened at any earlier moment of it, or be repeats. So
      * no order is certain, even where the types only read.
      */
-    DELAYED("posted events without times while the cluster could not take them promptly"),
+    DELAYED("posted events without promises while the cluster could not take them promptly"),
     CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),
     VANISHED("had events acknowledged that its lane no longer has"),
 
