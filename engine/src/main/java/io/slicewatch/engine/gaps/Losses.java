@@ -2,15 +2,15 @@ package io.slicewatch.engine.gaps;
 
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
-import io.slicewatch.engine.VerdictId;
-import io.slicewatch.engine.races.RaceFacts;
-import java.util.stream.IntStream;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.races.RaceFacts;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,9 +87,9 @@ final class Losses {
   }
 
   /**
-   * Whether a parent's event meets a race of a child's own. The parent's case knows nothing of that,
-   * so the child must not take after it. A parent's race does not count: it is true of every child,
-   * and twins replay different ones.
+   * Whether a parent's event meets a race of a child's own. The parent's case knows nothing of
+   * that, so the child must not take after it. A parent's race does not count: it is true of every
+   * child, and twins replay different ones.
    */
   private boolean racesInChild(Binding child, Occasion.Event event) {
     RuleShape shape = cases.shape();
@@ -98,10 +98,12 @@ final class Losses {
     }
     RaceFacts races = edges.races();
     VerdictId step = event.id(VIOLATION, child);
-    return races.hasRacer(child, step, event.timeNs(), (other, _, _) -> shape.mask(other) == child.mask())
+    return races.hasRacer(
+            child, step, event.timeNs(), (other, _, _) -> shape.mask(other) == child.mask())
         || (races.meetsOthers(step)
             && IntStream.range(event.route().level(), shape.levelOf(child.mask()))
-                .noneMatch(up -> races.meetsOthers(event.id(VIOLATION, child.project(shape.levels[up])))));
+                .noneMatch(
+                    up -> races.meetsOthers(event.id(VIOLATION, child.project(shape.levels[up])))));
   }
 
   private void take(Case doubt, Step step, Occasion.Event event, Stretch drop) {
