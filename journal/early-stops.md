@@ -22,4 +22,7 @@ Three things follow from a stop that copies may have passed:
 
 `EarlyStopsTest` gives random engines the stop at a random moment, in the middle of interrupted steps, under gaps, splits and merges. It passed 2,000 seeds.
 
+On three real nodes, two runaways with 30,000 keys each were removed after a minute. One of them gave no verdicts at all. The removal took 0.7 s, and their instances were gone 3 s later. A copy that was further behind reported
+after the first decision, so the stop was moved once more, which gave a second, wider gap. The log was capped at 32 MiB, and the failing rule's gap was not in it at the end, presumably because that rule's waiting verdicts came after it.
+
 **A wrong guess.** The simulated test first held the rule back by losing its large batches. It ran out of heap three times: a copy on the log's own node loses no message, and ran free at two million verdicts a second.

@@ -20,4 +20,5 @@ Random rules have parents in a third of cases. Of the example rules one has, and
 
 **Tests.** `EditsKeepTheirPromiseTest` excused every rule with parents, and now excuses only the edits that are refused. `EditsThatNeedFreshTest` has the refusal, after which the old text's violation still comes.
 
-**Cost.** Some harmless edits need `--fresh`. An instance that starts in the two seconds between the check and the change, in a rule that had none, is not seen.
+**Cost.** Some harmless edits need `--fresh`, and so do some that look harmless. One is V37's: a freeze of 7 days becomes 14, in a state that a card comes back to when its exemption is revoked. A second freeze can put the new text out
+of step there. A condition that tells a parent from a child would let such edits pass wherever every child starts from a parent, and is the next thing to try. An instance that starts in the two seconds between the check and the change, in a rule that had none, is not seen.
