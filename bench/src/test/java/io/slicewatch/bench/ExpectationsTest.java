@@ -64,6 +64,13 @@ class ExpectationsTest {
   }
 
   @Test
+  void aLossOfUnderAMillionEventsExcusesNothing() {
+    expectations.massLoss("rule", 5, 999_999);
+
+    assertThat(failures()).containsExactly("1 alerts never came");
+  }
+
+  @Test
   void massLossExcusesOnlyLaterAlertsOfItsRule() {
     expectations.massLoss("rule", 21, 1_000_000);
     expectations.massLoss("other", 0, 1_000_000);

@@ -109,7 +109,7 @@ class UpAndNodeTest {
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
         // The gap reaches back to the outage, so it may by now have withdrawn "after".
-        .filteredOn(verdict -> !verdict.has("withdraws"))
+        .filteredOn(verdict -> !verdict.path("withdraws").equals(all.getLast().path("id")))
         .map(verdict ->
             verdict.at("/binding/account").asString()
                 + " "

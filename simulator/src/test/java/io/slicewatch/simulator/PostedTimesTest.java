@@ -250,7 +250,11 @@ class PostedTimesTest {
     run(40_000);
 
     assertThat(violations()).isEmpty();
-    assertThat(verdicts()).contains("a inconclusive");
+    assertThat(verdicts()).contains("a inconclusive", "b inconclusive");
+
+    post(0, event("auth", "hold", "planted").unnumbered());
+    run(8000);
+    assertThat(violations()).containsExactly("planted not captured");
   }
 
   @Test

@@ -128,6 +128,7 @@ class TraceCheckTest {
     if (lost > 1_000) {
       assertThat(verdicts).hasSize(lost + 2);
     }
+    assertThat(check(SETTLED, trace.toString(), untilNs, 1, 1 << 30)).isEqualTo(verdicts);
   }
 
   @Test
