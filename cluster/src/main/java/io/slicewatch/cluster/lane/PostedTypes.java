@@ -28,7 +28,7 @@ final class PostedTypes {
     }
   }
 
-  /** They are forgotten by the frontier's time, so that a long outage forgets none. */
+  /** Those of the last 7 days. It counts by the frontier, so that a long outage forgets none. */
   List<String> all() {
     if (draft.state().postedNs().isEmpty()) {
       return List.of();
@@ -47,8 +47,8 @@ final class PostedTypes {
   }
 
   /**
-   * The latest watermark of posts that the logged frontier proves. {@link SenderDelays} may have
-   * held every type behind that.
+   * The time of arrival up to which the logged frontier shows all posts to be accounted for. A
+   * type's own frontier may be earlier, by its {@linkplain SenderDelays senders' delay}.
    */
   long frontierNs() {
     List<String> all = all();

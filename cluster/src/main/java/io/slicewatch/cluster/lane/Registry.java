@@ -171,7 +171,10 @@ final class Registry {
     return source;
   }
 
-  /** A source has events from this time on. A log's hello tells neither that, nor their types. */
+  /**
+   * Takes the earliest time of a source's events, which are a gap if it may have misdated them in
+   * an outage. An emitter gives that time in its hello, and a relayed log with each batch.
+   */
   void brings(Source source, long earliestNs) {
     if (source.countsBack()) {
       gaps.doubtCountingBack(source, earliestNs);

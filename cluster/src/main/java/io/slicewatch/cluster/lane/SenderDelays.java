@@ -45,7 +45,7 @@ final class SenderDelays {
     });
   }
 
-  /** Gives each declared type the delay that was stated for its spelling while it was not. */
+  /** Gives each newly declared type the delay that posts had stated under its name in JSON. */
   void rulesChanged() {
     if (draft.state().senderDelays().isEmpty()) {
       return;

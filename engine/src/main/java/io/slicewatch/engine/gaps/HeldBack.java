@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class HeldBack {
   private static final int MOST_GATHERED = 1024;
 
-  /** A violation that was held back after so many late events. */
+  /**
+   * One violation.
+   *
+   * @param serial how many late events had come before it. Only later ones can cancel it
+   */
   private record Held(
       Binding binding, long position, long timeNs, Cause cause, long serial, byte[] verdict) {
     /** No later event can have prevented it. Its cause reaches as far as its error bounds do. */
@@ -169,7 +173,10 @@ final class HeldBack {
         });
   }
 
-  /** Leaves out a binding that is cut, since older snapshots gave its violations to every side. */
+  /**
+   * Leaves out a binding whose positions lie in several shards. Snapshots before format 5 copied its
+   * violations to each of them, so twins with different pasts may hold different ones.
+   */
   private long fingerprint(Held held) {
     return rows.range().contains(rangeOf(held.binding))
         ? Positions.eventHash(held.binding.hash(rows.program()), held.timeNs)

@@ -18,7 +18,7 @@ final class LossTally {
   /** About this many suspects are listed for a loss that makes one of each lost event. */
   private static final int SAMPLE_SIZE = 250;
 
-  /** By the start of each period. One that began before the window does not count. */
+  /** The events lost in each period, by its start. Only periods inside the window count. */
   private final NavigableMap<Long, Long> lostEvents = new TreeMap<>();
 
   void add(GapNotice.Stretch piece) {

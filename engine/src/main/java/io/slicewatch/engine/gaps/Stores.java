@@ -52,7 +52,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     }
   }
 
-  /** The drops' keys bear on withdrawals alone, and so are left out. */
+  /** A hash for twins to compare. It leaves out the drops' keys, which only withdrawals use. */
   long digest() {
     long digest = cases.table.digest() * 31 + cases.marks.map().digest();
     digest = digest * 31 + cases.abandoned.map().digest();

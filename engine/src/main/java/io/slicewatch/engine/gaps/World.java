@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param state the index of a state, {@link #ABSENT} or {@link #FROZEN}
  * @param cause null for a <em>plain</em> world, which follows from accepted and known dropped
  *     events alone. A <em>hidden</em> world needs an event that only a gap may have held
- * @param owed at least so many failures on the way here have had no violation. It is below 0 if one
- *     has had its violation, and by the error bounds is yet to come
+ * @param owed a lower bound on the binding's failures in this world, less the violations that may
+ *     have been reported for it. While it is above 0, one more violation would be true here. It is
+ *     below 0 if a failure was reported that the error bounds let this world have later
  */
 record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cause, int owed) {
   /** There is no instance. */
