@@ -33,7 +33,7 @@ N62's rest, an inexact event just after a deadline that an exact drop started, d
 Three ways reproduced at the first try: an exact event met a stored time whose step the row had forgotten, a guard on one chose the next state, and a more exact event started a deadline from one.
 
 - Where a stored time only decides a failure, the row keeps the worst grade of the steps that set variables, in the bits of its opening step. Noting each in a map would have slowed every sliding window.
-- Where it decides a state or a deadline, every inexact time is noted, and not only those over 4 ms. Only an event that is more exact than some stored time is replayed for it, so equal clocks cost no replay.
+- Where it decides a state or a deadline, an exact event takes that grade from the row. A deadline also has bounds from 2 to 4 ms noted in the map of bad times. I first noted every bound, which was [N701](N701-every-stored-time-was-noted.md).
 - That map now goes to disk when memory is short. Sources with their own times, at 50 ms, would have filled it in any case.
 
 ## Overflows
@@ -42,7 +42,7 @@ A test with arithmetic is held against every scenario that it may have met, as a
 
 **Tests.** Three cases of `CoincidencesTest`, three methods of `StoredTimesTest`, and `OverflowsInRacesTest.alsoIfItTakesAVariableAndAnotherOrder` and the two after it. Nine cases failed without the fixes.
 
-**Cost.** Of 431 certain failures of random machines in `EveryHistoryTest`, 256 are violations, where 257 were. A rule with `since`, or whose guard on `time` chooses a state, writes one map entry for each stored time. That was not timed.
+**Cost.** Of 431 certain failures of random machines in `EveryHistoryTest`, 256 are violations, where 257 were.
 
 **Left.** All three take an extreme, and only the first has a test. [The semantics](../../docs/semantics.md#where-races-are-not-exact) lists them.
 

@@ -50,6 +50,9 @@ final class RuleRaces {
   /** No time that was stored before this stretch, and still counts, has a worse error. */
   int storedErrorNs;
 
+  /** Whether an exact event of this stretch may meet such a time. */
+  boolean mixesExactTimes;
+
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
    * Only older snapshots fill this, since such a violation is no longer held back.
@@ -322,6 +325,7 @@ final class RuleRaces {
   }
 
   void forgetStretch() {
+    mixesExactTimes = false;
     picked.clear();
     replayed.clear();
     settlements.clear();

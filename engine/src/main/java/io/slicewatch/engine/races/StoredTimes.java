@@ -1,6 +1,8 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
@@ -29,10 +31,9 @@ import java.util.stream.Collectors;
  * Remembers which bindings may hold a badly timed event's {@code time} in a variable, as a sliding
  * window does. A later guard on the time since then is off by that event's error too.
  *
- * <p>Most events are within {@link #USUAL_ERROR_NS}. A worse one is remembered for as long as the
- * rule's durations add up to, or at least a day if it computes one. So is a usual one, if a stored
- * time decides what becomes of an instance. If it decides only whether a step fails, the row's
- * story tells of the rest.
+ * <p>Most events are within {@link #USUAL_ERROR_NS}, which every inexact event allows for. A worse
+ * one is remembered for as long as the rule's durations add up to, or at least a day if it computes
+ * one. An exact event learns of usual errors from the row's story.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -50,6 +51,9 @@ final class StoredTimes {
   private final boolean computesDurations;
 
   private final BitSet storingInPlace;
+
+  /** Whether a stored time can decide more than whether a step fails. */
+  private final boolean decidesInstances;
 
   /** An error up to this one is not remembered. */
   private final int unnotedErrorNs;
@@ -85,7 +89,9 @@ final class StoredTimes {
     }
     this.decidesDeadlines = decides;
     this.storingInPlace = storingInPlace(text);
-    this.unnotedErrorNs = decides || isSteeredByTime ? 0 : USUAL_ERROR_NS;
+    this.decidesInstances = decides || isSteeredByTime;
+    // A deadline allows only for the error of the event that starts it.
+    this.unnotedErrorNs = decides ? ErrorGrade.errorNs(ErrorGrade.of(1)) : USUAL_ERROR_NS;
     long totalNs =
         parts.stream()
             .filter(StoredTimes::isDuration)
@@ -218,19 +224,32 @@ final class StoredTimes {
   void note(Route route, EventBlock block, int event, long cutNs) {
     int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
     if (errorNs > unnotedErrorNs && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
-      Binding binding = Binding.of(route, block, event);
+      note(Binding.of(route, block, event), errorNs, block.timeNs(event), cutNs);
+    }
+  }
+
+  /** Takes note of the usual errors in a binding's rows, which an exact event is about to meet. */
+  void noteRows(Engine engine, Binding binding, long cutNs) {
+    for (int level : rule.levels()) {
+      Instance row = (level & ~binding.mask()) == 0 ? engine.find(rule.index(), binding.project(level)) : null;
+      if (row != null && row.story().worstErrorNs() > 0 && isNeeded()) {
+        note(row.binding(), Math.min(row.story().worstErrorNs(), unnotedErrorNs), cutNs, cutNs);
+      }
+    }
+  }
+
+  private void note(Binding binding, int errorNs, long timeNs, long cutNs) {
       Map<Integer, Long> old = new TreeMap<>();
       Map<Integer, Long> latest = new TreeMap<>();
       read(binding, cutNs, old);
       read(binding, Long.MAX_VALUE, latest);
-      latest.put(errorNs, block.timeNs(event));
+      (timeNs > cutNs ? latest : old).put(errorNs, timeNs);
       latest.values().removeIf(lastNs -> lastNs <= cutNs);
       ByteBuffer out =
           ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
       old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
       latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
-      map.put(binding, out.array(), Times.plus(block.timeNs(event), memoryNs));
-    }
+      map.put(binding, out.array(), Times.plus(timeNs, memoryNs));
   }
 
   /** Returns a binding's events, each with the worst error of a time that it may meet. */
@@ -270,7 +289,7 @@ final class StoredTimes {
         worstNs[i] =
             Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs[i];
       }
-      if (event.errorNs() > unnotedErrorNs
+      if (event.errorNs() > (decidesInstances ? 0 : unnotedErrorNs)
           && storing.get(event.trigger())
           && (event.route().mask() & ~keys) == 0) {
         lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);

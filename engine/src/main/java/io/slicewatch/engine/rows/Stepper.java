@@ -205,6 +205,7 @@ final class Stepper {
     } else {
       return false;
     }
+    row.settingGrade = Math.max(row.settingGrade, Cause.grade(row.openedCause));
     row.openedNs = timeNs;
     row.openedCause = Cause.in(cause, row.state);
     table.insert(eventKeys, row, frame);

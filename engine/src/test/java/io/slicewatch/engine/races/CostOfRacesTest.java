@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,29 @@ final class CostOfRacesTest {
       """;
 
   private final List<Stamped> events = new ArrayList<>();
+
+  @Test
+  void usualBoundsLeaveNothingOfTheTimesThatEndedInstancesStored() {
+    for (int i = 0; i < 3000; i++) {
+      emit(10L * i, "shop", List.of("order", "send", "pay").get(i % 3), "k" + i / 3, "");
+    }
+    AtomicLong lastBytes = new AtomicLong();
+
+    shards(
+            """
+            event order(k: key) event send(k: key) event pay(k: key)
+            rule paid per k {
+              state start   { on order -> ordered }
+              state ordered { on send -> sent }
+              state sent    { on pay -> done  after 48h since ordered fail "unpaid" -> done }
+            }
+            """,
+            40_000)
+        .inTurns(1 << 16, engine -> lastBytes.set(engine.races().bytes()))
+        .whole();
+
+    assertThat(lastBytes).hasValue(0);
+  }
 
   @Test
   void handOffsThatLeaveNoInstanceGoToDiskAndAreStillKnown() {
