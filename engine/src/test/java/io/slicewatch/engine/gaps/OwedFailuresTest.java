@@ -122,11 +122,11 @@ class OwedFailuresTest extends Scenarios {
     useRule(
         """
         state start    { on hold -> open }
-        state open     { on release -> released  after 30s fail "open" -> over }
+        state open     { on release -> released  on hold fail "twice" -> over }
         state released { on capture -> over  after 1s fail "released" -> over }
         state over     { }
         """);
-    trace.hold(1, "a", "h");
+    trace.hold(1, "a", "h").hold(31, "a", "h");
     overflow(5, 5, "release");
     trace.capture(6, "h", 1).arrivingAt(50);
 
