@@ -18,6 +18,7 @@ That replaces `EarlierStarts` and the count for drops. What keeps the count from
 | A replay does not know what was reported before | It counts only from the row's opening. A row that fails in doubt and lives on gets a stored case |
 | A suspect may become a violation when a gap proves empty | Every step that may be reported takes one from each count |
 | An event that changes nothing may be judged by another shard | Its failures are not counted, and it uses no count |
+| An earlier release kept no case for a failure without an arrow, and under an overflow no mark | A replay uses no count if an overflow since the opening could have held such an event. This was found by reading, and has no test. It lowered no floor |
 | An earlier text of the rule may have reported the failure | No count is used if the doubt reaches into that text's time |
 | Withdrawal reasons from the evidence, which does not show the true failure | Such a violation has a `reason`, and any late event that can change an instance withdraws it |
 

@@ -107,16 +107,18 @@ final class Replay {
     timeline = isLast ? exact.widened(stepsErrorNs) : wide;
     walk.leeway = Leeway.NONE.withError(isLast ? stepsErrorNs : marginNs);
     Belief[] beliefs = beliefsAt(timeNs, marginNs);
-    if (row == null || beats.stream().anyMatch(this::mayHaveBeenReported)) {
+    boolean hasFailed =
+        beats.stream()
+            .anyMatch(
+                b -> b.timeNs() >= standing.fromNs() && b.lines().stream().anyMatch(Line::fails));
+    // Under an overflow such a step leaves no mark, and in a snapshot of format 4 no case either.
+    Cause unmarked = new Cause(shape.typesFailingInPlace, standing.openedNs(), timeNs);
+    if (row == null || exact.overflowAllowing(unmarked) != null || hasFailed) {
       beliefs[own] = beliefs[own].owing(_ -> 0);
     }
     Arrays.setAll(
         presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
     presumed.leeway = presumed.leeway.withError(marginNs);
-  }
-
-  private boolean mayHaveBeenReported(Beat beat) {
-    return beat.timeNs() >= standing.fromNs() && beat.lines().stream().anyMatch(Line::fails);
   }
 
   private Belief[] beliefsAt(long timeNs, long errorNs) {

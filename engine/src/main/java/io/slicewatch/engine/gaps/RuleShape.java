@@ -58,6 +58,9 @@ final class RuleShape {
   /** Whether a line that fails may leave its instance alive. */
   final boolean mayOutliveFailure;
 
+  /** The bits of the types that have a line with a {@code fail} and no arrow. */
+  final long typesFailingInPlace;
+
   /** Where only a {@link Lull} can end doubt, how long that takes. Otherwise it is never. */
   final long lullNs;
 
@@ -103,6 +106,7 @@ final class RuleShape {
                 .anyMatch(s -> version.timer(s).isComputed());
     this.mayOutliveFailure =
         all.stream().anyMatch(line -> line.failure() != null && line.target() != Transition.DONE);
+    this.typesFailingInPlace = typeBits(triggersWith(l -> l.fails() && l.target() == Line.STAY));
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();
@@ -246,10 +250,7 @@ final class RuleShape {
 
   /** Returns the bits of the writers that lack a parameter, and so reach instances unseen. */
   long partialTypes() {
-    return Arrays.stream(writers)
-        .filter(trigger -> !isFull(trigger))
-        .mapToLong(this::typeBit)
-        .reduce(0, (left, right) -> left | right);
+    return typeBits(Arrays.stream(writers).filter(trigger -> !isFull(trigger)));
   }
 
   /** Whether a trigger binds every parameter. */
@@ -422,10 +423,11 @@ final class RuleShape {
 
   /** Returns the bits of the writers that bind none of some parameters. */
   long typesLacking(int mask) {
-    return Arrays.stream(writers)
-        .filter(trigger -> (mask(trigger) & mask) == 0)
-        .mapToLong(this::typeBit)
-        .reduce(0, (left, right) -> left | right);
+    return typeBits(Arrays.stream(writers).filter(trigger -> (mask(trigger) & mask) == 0));
+  }
+
+  private long typeBits(IntStream triggers) {
+    return triggers.mapToLong(this::typeBit).reduce(0, (left, right) -> left | right);
   }
 
   /** Whether events of some types can give a whole binding an instance. */
