@@ -2,9 +2,9 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Deadline;
@@ -231,7 +231,8 @@ final class StoredTimes {
   /** Takes note of the usual errors in a binding's rows, which an exact event is about to meet. */
   void noteRows(Engine engine, Binding binding, long cutNs) {
     for (int level : rule.levels()) {
-      Instance row = (level & ~binding.mask()) == 0 ? engine.find(rule.index(), binding.project(level)) : null;
+      Instance row =
+          (level & ~binding.mask()) == 0 ? engine.find(rule.index(), binding.project(level)) : null;
       if (row != null && row.story().worstErrorNs() > 0 && isNeeded()) {
         note(row.binding(), Math.min(row.story().worstErrorNs(), unnotedErrorNs), cutNs, cutNs);
       }
@@ -239,17 +240,17 @@ final class StoredTimes {
   }
 
   private void note(Binding binding, int errorNs, long timeNs, long cutNs) {
-      Map<Integer, Long> old = new TreeMap<>();
-      Map<Integer, Long> latest = new TreeMap<>();
-      read(binding, cutNs, old);
-      read(binding, Long.MAX_VALUE, latest);
-      (timeNs > cutNs ? latest : old).put(errorNs, timeNs);
-      latest.values().removeIf(lastNs -> lastNs <= cutNs);
-      ByteBuffer out =
-          ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
-      old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
-      latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
-      map.put(binding, out.array(), Times.plus(timeNs, memoryNs));
+    Map<Integer, Long> old = new TreeMap<>();
+    Map<Integer, Long> latest = new TreeMap<>();
+    read(binding, cutNs, old);
+    read(binding, Long.MAX_VALUE, latest);
+    (timeNs > cutNs ? latest : old).put(errorNs, timeNs);
+    latest.values().removeIf(lastNs -> lastNs <= cutNs);
+    ByteBuffer out =
+        ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
+    old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
+    latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
+    map.put(binding, out.array(), Times.plus(timeNs, memoryNs));
   }
 
   /** Returns a binding's events, each with the worst error of a time that it may meet. */

@@ -33,7 +33,10 @@ final class Row {
 
   long changedCause;
 
-  /** The grade of a step that has set variables since the row was read, or of the row that it copies. */
+  /**
+   * The grade of a step that has set variables since the row was read, or of the row that it
+   * copies.
+   */
   int settingGrade;
 
   /** What the stored row had when it was read: its state, deadline, and factor in the digest. */
