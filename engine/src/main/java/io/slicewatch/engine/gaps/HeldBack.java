@@ -174,8 +174,8 @@ final class HeldBack {
   }
 
   /**
-   * Leaves out a binding whose positions lie in several shards. Snapshots before format 5 copied its
-   * violations to each of them, so twins with different pasts may hold different ones.
+   * Leaves out a binding whose positions lie in several shards. Snapshots before format 5 copied
+   * its violations to each of them, so twins with different pasts may hold different ones.
    */
   private long fingerprint(Held held) {
     return rows.range().contains(rangeOf(held.binding))
