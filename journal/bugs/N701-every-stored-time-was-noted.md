@@ -8,11 +8,8 @@ State: fixed
 
 **Cause.** I noted the error of every stored time, so that an exact event would find it. I had guessed the cost at a tenth, and had not timed it.
 
-**Fix.** Usual errors are not noted. When an exact event is about to meet one, it is taken from the row. The same run keeps nothing, and took 693 ns an event on a busy machine.
+**Fix.** Usual errors are not noted. An instance knows whether it holds an inexact time: see [N702](N702-stored-error-by-the-stretch.md). The same run keeps nothing, and took 693 ns an event on a busy machine.
 
 **Test.** `CostOfRacesTest.usualBoundsLeaveNothingOfTheTimesThatEndedInstancesStored`.
 
-**Left.** Neither gives a false verdict.
-
-- An exact event may also allow for the usual error of its binding's previous instance, depending on where a stretch ends. A true failure within 4 ms of its limit may then be a suspect too.
-- A wider bound is still kept for the rule's duration, on disk if need be. That is each one from a source with its own times.
+**Left.** A wider bound is still kept for the rule's duration, on disk if need be. That is each one from a source with its own times.

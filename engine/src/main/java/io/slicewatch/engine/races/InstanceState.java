@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Variables;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * One instance, or its absence, as an immutable value.
  *
  * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
- * @param variables packed one after another, or null if they could be anything
+ * @param variables packed one after another, and then perhaps {@link #INEXACT}. It is null if they could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};
   static final InstanceState ABSENT = untimed(Glimpse.ABSENT, NO_VARIABLES);
   static final InstanceState FROZEN = untimed(Glimpse.FROZEN, NO_VARIABLES);
+
+  /** No number or text ends with this byte. */
+  private static final byte INEXACT = (byte) 0xFF;
 
   static InstanceState untimed(int state, byte @Nullable [] variables) {
     return new InstanceState(state, variables, Moment.NEVER);
@@ -27,8 +31,21 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
     if (row.state < 0) {
       return row.state == Glimpse.ABSENT ? ABSENT : FROZEN;
     }
-    return new InstanceState(
-        row.state, pack(row.frame, declared), Moment.inRow(row.deadlineNs, row.errorNs));
+    byte[] variables = marked(pack(row.frame, declared), row.holdsInexactTimes);
+    return new InstanceState(row.state, variables, Moment.inRow(row.deadlineNs, row.errorNs));
+  }
+
+  static byte[] marked(byte[] variables, boolean isInexact) {
+    return isInexact ? ByteBuffer.allocate(variables.length + 1).put(variables).put(INEXACT).array() : variables;
+  }
+
+  /** Whether a step with an error bound opened it or set its variables, in a rule that stores times. */
+  boolean holdsInexactTimes() {
+    return variables == null || (variables.length > 0 && variables[variables.length - 1] == INEXACT);
+  }
+
+  InstanceState withInexactTimes() {
+    return variables == null || holdsInexactTimes() ? this : new InstanceState(state, marked(variables, true), deadline);
   }
 
   static byte[] pack(Frame frame, Variables declared) {

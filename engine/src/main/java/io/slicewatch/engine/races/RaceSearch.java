@@ -375,8 +375,6 @@ final class RaceSearch {
     boolean isWhole = route.mask() == races.rule().fullMask();
     if (races.commutation().isSteeredByTime(route.trigger())
         || mayWidenDeadline(races, route, chains.event(link))) {
-      races.mixesExactTimes |=
-          races.storedErrorNs > 0 && block.errorGrade(chains.event(link)) == ErrorGrade.EXACT;
       pick(races, Binding.of(route, block, chains.event(link)), Kin.ALL);
     } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.links.hashes[link])) {
       Binding binding = Binding.of(route, block, chains.event(link));

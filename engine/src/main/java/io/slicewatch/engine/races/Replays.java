@@ -104,9 +104,6 @@ final class Replays {
 
   /** Tells whether it has finished. If not, another call goes on where this one has stopped. */
   private boolean replay(Binding binding) {
-    if (races.mixesExactTimes && events(binding).stream().anyMatch(each -> each.errorNs() == 0)) {
-      races.storedTimes().noteRows(engine, binding, stretch.cutNs());
-    }
     RacedBinding start = races.start(engine, binding);
     List<Binding> parts = partsThatMatter(binding);
     if (parts.contains(binding)) {

@@ -50,9 +50,6 @@ final class RuleRaces {
   /** No time that was stored before this stretch, and still counts, has a worse error. */
   int storedErrorNs;
 
-  /** Whether an exact event of this stretch may meet such a time. */
-  boolean mixesExactTimes;
-
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
    * Only older snapshots fill this, since such a violation is no longer held back.
@@ -81,7 +78,7 @@ final class RuleRaces {
     this.raced = new SpillingMap(room, engine.program(), parts, engine.spillSpace());
     this.frozen = new BindingMap(room, engine.program(), new int[0]);
     this.timeErrors = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
-    this.storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
+    this.storedTimes = new StoredTimes(rule, timeErrors);
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
     this.picked =
@@ -96,7 +93,7 @@ final class RuleRaces {
     if (!rule.equals(steps.rule)) {
       steps = new ScenarioSteps(rule, scratch);
       deadlineFloor = new DeadlineFloor(steps);
-      storedTimes = new StoredTimes(rule, timeErrors, steps.commutation.isSteeredByTime());
+      storedTimes = new StoredTimes(rule, timeErrors);
       measure();
     }
   }
@@ -325,7 +322,6 @@ final class RuleRaces {
   }
 
   void forgetStretch() {
-    mixesExactTimes = false;
     picked.clear();
     replayed.clear();
     settlements.clear();

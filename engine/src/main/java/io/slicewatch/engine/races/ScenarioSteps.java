@@ -42,6 +42,10 @@ final class ScenarioSteps {
   private final Variables declared;
   private final Glimpse glimpse;
   private final BitSet storingInPlace;
+  private final boolean storesTimes;
+
+  /** The triggers that can start a deadline from an older step's time. */
+  private final BitSet startingFromOld;
 
   /** The glimpse is scratch space, which all rules of an engine may share. */
   ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
@@ -57,6 +61,8 @@ final class ScenarioSteps {
     this.declared = rule.variables();
     this.glimpse = glimpse;
     this.storingInPlace = StoredTimes.storingInPlace(rule.written());
+    this.startingFromOld = StoredTimes.startingFromOld(rule.written());
+    this.storesTimes = rule.written().storesTimes();
     this.frame = glimpse.frame;
     frame.fresh(declared);
     this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
@@ -151,8 +157,7 @@ final class ScenarioSteps {
 
   /** How far the time from an earlier step, which a variable holds, to an event may be off. */
   static long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
-    boolean hasExactTimer = met.hasOpenTimer() || met.deadlineNs() == met.due().firstNs();
-    long usualNs = event.errorNs() == 0 && hasExactTimer ? 0 : StoredTimes.USUAL_ERROR_NS;
+    long usualNs = event.errorNs() == 0 && !met.holdsInexactTimes() ? 0 : StoredTimes.USUAL_ERROR_NS;
     return event.errorNs() + Math.max(usualNs, event.met().errorNs(level));
   }
 
@@ -160,7 +165,13 @@ final class ScenarioSteps {
   boolean dependsOnClock(Scenario trace, SliceEvent event) {
     return !event.isLost()
         && (storesBadTime(event)
+            || IntStream.rangeClosed(0, trace.top()).anyMatch(level -> startErrorNs(trace, event, level) > 0)
             || (commutation.isSteeredByTime(event.trigger()) && event(trace, event).size() > 1));
+  }
+
+  /** The error of a deadline that an exact event starts from an inexact time, or else 0. */
+  private int startErrorNs(Scenario met, SliceEvent event, int level) {
+    return event.errorNs() == 0 && startingFromOld.get(event.trigger()) && met.original(level).holdsInexactTimes() ? StoredTimes.LEAST_ERROR_NS : 0;
   }
 
   private boolean storesBadTime(SliceEvent event) {
@@ -186,7 +197,7 @@ final class ScenarioSteps {
       }
     }
     return event(
-        met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()));
+        met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()).widenedTo(startErrorNs(scenario, event, level)));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, IntFunction<Moment> momentAt) {
@@ -199,6 +210,7 @@ final class ScenarioSteps {
         before = scenario.original(level);
         boolean isFresh = before.state() == Glimpse.ABSENT && event.timeNs() < rule.drainFromNs();
         before = isFresh ? fresh : before;
+        before = storesTimes && event.errorNs() > 0 ? before.withInexactTimes() : before;
       }
       if (!reaches(event, level) || !before.isLive()) {
         continue;
@@ -324,8 +336,9 @@ final class ScenarioSteps {
       return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
     }
     boolean isKnown = knowsVariables || overwritesAll(line);
+    boolean isInexact = storesTimes && (before.holdsInexactTimes() || moment.possible().firstNs() < moment.possible().lastNs());
     byte[] variables =
-        isKnown && line.sets() ? InstanceState.pack(frame, declared) : before.variables();
+        isKnown && line.sets() ? InstanceState.marked(InstanceState.pack(frame, declared), isInexact) : before.variables();
     return List.of(new Taken(moved(before, line, variables, isKnown, moment), line));
   }
 

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Remembers which bindings may hold a badly timed event's {@code time} in a variable, as a sliding
@@ -33,10 +34,11 @@ import java.util.stream.Collectors;
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every inexact event allows for. A worse
  * one is remembered for as long as the rule's durations add up to, or at least a day if it computes
- * one. An exact event learns of usual errors from the row's story.
+ * one. An exact event learns of usual errors from the instance.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
+  static final int LEAST_ERROR_NS = ErrorGrade.errorNs(ErrorGrade.of(1));
 
   private static final long DAY_NS = 86_400_000_000_000L;
 
@@ -45,15 +47,12 @@ final class StoredTimes {
   private final BitSet storing = new BitSet();
 
   /** The triggers that can start a timer and leave an older time in a deadline's variable. */
-  private final BitSet startingFromOld = new BitSet();
+  private final BitSet startingFromOld;
 
   private final long memoryNs;
   private final boolean computesDurations;
 
   private final BitSet storingInPlace;
-
-  /** Whether a stored time can decide more than whether a step fails. */
-  private final boolean decidesInstances;
 
   /** An error up to this one is not remembered. */
   private final int unnotedErrorNs;
@@ -66,7 +65,7 @@ final class StoredTimes {
    * last before that stretch. An interrupted rule's failures are judged after all of it has been
    * noted.
    */
-  StoredTimes(RuleVersion rule, SpillingMap map, boolean isSteeredByTime) {
+  StoredTimes(RuleVersion rule, SpillingMap map) {
     this.rule = rule;
     this.map = map;
     Rule text = rule.written();
@@ -74,24 +73,12 @@ final class StoredTimes {
     List<Expr> parts = new ArrayList<>();
     lines.forEach(line -> line.forEachExpr(parts::add));
     text.states().forEach(state -> deadlineOf(state).forEach(parts::add));
-    List<Transition> all = text.states().stream().flatMap(s -> s.transitions().stream()).toList();
-    Set<Expr> times = timesInDeadlines(text, all);
-    boolean decides = false;
-    for (Transition line : all) {
-      State entered = line.target() < 0 ? null : text.states().get(line.target());
-      if (entered != null && entered.deadline() != null) {
-        decides |= keepsAny(line, deadlineOf(entered), times);
-        // A timer with a fixed wait may lead to one that is computed.
-        if (keepsAny(line, List.copyOf(times), times)) {
-          line.triggers().forEach(trigger -> startingFromOld.set(text.triggers().indexOf(trigger)));
-        }
-      }
-    }
+    boolean decides = decidesDeadlines(text);
+    this.startingFromOld = startingFromOld(text);
     this.decidesDeadlines = decides;
     this.storingInPlace = storingInPlace(text);
-    this.decidesInstances = decides || isSteeredByTime;
     // A deadline allows only for the error of the event that starts it.
-    this.unnotedErrorNs = decides ? ErrorGrade.errorNs(ErrorGrade.of(1)) : USUAL_ERROR_NS;
+    this.unnotedErrorNs = decides ? LEAST_ERROR_NS : USUAL_ERROR_NS;
     long totalNs =
         parts.stream()
             .filter(StoredTimes::isDuration)
@@ -122,10 +109,32 @@ final class StoredTimes {
         .reduce(0, Times::plus);
   }
 
+  static BitSet startingFromOld(Rule text) {
+    Set<Expr> times = timesInDeadlines(text);
+    BitSet triggers = new BitSet();
+    boolean decides = decidesDeadlines(text);
+    // A timer with a fixed wait may lead to one that is computed.
+    timerStarts(text)
+        .filter(line -> decides && keepsAny(line, List.copyOf(times), times))
+        .flatMap(line -> line.triggers().stream())
+        .forEach(trigger -> triggers.set(text.triggers().indexOf(trigger)));
+    return triggers;
+  }
+
+  private static boolean decidesDeadlines(Rule text) {
+    Set<Expr> times = timesInDeadlines(text);
+    return timerStarts(text).anyMatch(line -> keepsAny(line, deadlineOf(text.states().get(line.target())), times));
+  }
+
+  private static Stream<Transition> timerStarts(Rule text) {
+    return text.states().stream()
+        .flatMap(state -> state.transitions().stream())
+        .filter(line -> line.target() >= 0 && text.states().get(line.target()).deadline() != null);
+  }
+
   /** The triggers that can store a deadline's time while another timer goes on running. */
   static BitSet storingInPlace(Rule text) {
-    List<Transition> all = text.states().stream().flatMap(s -> s.transitions().stream()).toList();
-    Set<Expr> times = timesInDeadlines(text, all);
+    Set<Expr> times = timesInDeadlines(text);
     BitSet triggers = new BitSet();
     text.states().stream()
         .filter(state -> state.after().stream().anyMatch(line -> line.target() >= 0))
@@ -148,9 +157,10 @@ final class StoredTimes {
   }
 
   /** The variables that hold a step's time, and that some state's deadline counts from. */
-  private static Set<Expr> timesInDeadlines(Rule text, List<Transition> lines) {
+  private static Set<Expr> timesInDeadlines(Rule text) {
     Set<Expr> times =
-        lines.stream()
+        text.states().stream()
+            .flatMap(state -> state.transitions().stream())
             .flatMap(line -> line.assignments().stream())
             .filter(set -> Formulas.reads(set.value(), Expr.Time.class))
             .map(Transition.Assignment::variable)
@@ -228,17 +238,6 @@ final class StoredTimes {
     }
   }
 
-  /** Takes note of the usual errors in a binding's rows, which an exact event is about to meet. */
-  void noteRows(Engine engine, Binding binding, long cutNs) {
-    for (int level : rule.levels()) {
-      Instance row =
-          (level & ~binding.mask()) == 0 ? engine.find(rule.index(), binding.project(level)) : null;
-      if (row != null && row.story().worstErrorNs() > 0 && isNeeded()) {
-        note(row.binding(), Math.min(row.story().worstErrorNs(), unnotedErrorNs), cutNs, cutNs);
-      }
-    }
-  }
-
   private void note(Binding binding, int errorNs, long timeNs, long cutNs) {
     Map<Integer, Long> old = new TreeMap<>();
     Map<Integer, Long> latest = new TreeMap<>();
@@ -290,7 +289,7 @@ final class StoredTimes {
         worstNs[i] =
             Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs[i];
       }
-      if (event.errorNs() > (decidesInstances ? 0 : unnotedErrorNs)
+      if (event.errorNs() > unnotedErrorNs
           && storing.get(event.trigger())
           && (event.route().mask() & ~keys) == 0) {
         lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -74,10 +75,7 @@ final class RowLayout {
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
     this.hasTexts = texts.length != 0;
-    this.storesTimes =
-        rule.written().states().stream()
-            .flatMap(state -> state.transitions().stream())
-            .anyMatch(Transition::storesTime);
+    this.storesTimes = rule.written().storesTimes();
     this.durationsNs = new long[rule.mostStates()];
     follow(rule);
     boolean computesDeadline = false;
@@ -306,6 +304,10 @@ final class RowLayout {
     if (storesTimes && grade > Cause.grade(openedCause(row))) {
       writeOpened(row, Memory.getLong(row + OPENED_NS), Cause.graded(openedCause(row), grade));
     }
+  }
+
+  boolean holdsInexactTimes(long row) {
+    return storesTimes && Cause.grade(openedCause(row)) != ErrorGrade.EXACT;
   }
 
   /** Writes all that a step may change. The keys must be there already. */

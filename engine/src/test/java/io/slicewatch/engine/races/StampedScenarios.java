@@ -87,6 +87,11 @@ abstract class StampedScenarios {
     return whole;
   }
 
+  /** Does the same for one engine, if the log's entries have so many events. */
+  List<String> failures(String rules, int entryEvents) {
+    return failures(shards(Program.of(RuleSet.compile(rules)), entryEvents).whole());
+  }
+
   /** Compares the state of twins every 100 ms. One gets all at once, and the other restarts. */
   void assertTwinsAgree(String rules) {
     assertTwinsAgree(Program.of(RuleSet.compile(rules)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time that an instance has stored keeps its event's error bound. */
 final class StoredTimesTest extends StampedScenarios {
@@ -91,6 +92,28 @@ final class StoredTimesTest extends StampedScenarios {
                 }
                 """))
         .containsExactly(kind + " 9000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void butNotThatOfAnInstanceThatHasEnded(int entryEvents) {
+    emit(0, 1, "auth", "issue");
+    emit(100, 0, "api", "renew");
+    emit(4000, 0, "api", "issue");
+    emit(9001, 0, "api", "renew");
+    emit(12_000, 0, "api", "use");
+    String rules =
+        """
+        event issue(k: key) event renew(k: key) event use(k: key)
+        rule fresh per k {
+          var issued: int = 0
+          state start   { on issue set issued = time -> valid }
+          state valid   { on renew if time - issued > 5s -> expired  on renew -> done }
+          state expired { on use fail "expired" }
+        }
+        """;
+
+    assertThat(failures(rules, entryEvents)).containsExactly("violation 12000");
   }
 
   @ParameterizedTest

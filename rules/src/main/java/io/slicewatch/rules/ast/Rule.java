@@ -89,4 +89,9 @@ public record Rule(
     }
     return levels.stream().mapToInt(Integer::intValue).toArray();
   }
+
+  /** Whether some line sets a variable from {@code time}. */
+  public boolean storesTimes() {
+    return states.stream().flatMap(state -> state.transitions().stream()).anyMatch(Transition::storesTime);
+  }
 }
