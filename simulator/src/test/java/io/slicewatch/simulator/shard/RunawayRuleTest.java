@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
@@ -48,7 +50,7 @@ class RunawayRuleTest {
   private final Map<Verdict, Set<Long>> copiesByGap = new HashMap<>();
 
   @BeforeEach
-  void runAway() {
+  void holdBackItsVerdicts() {
     rig.world
         .network()
         .addObserver((from, _, message) -> {
@@ -72,7 +74,7 @@ class RunawayRuleTest {
       rig.run(1);
       rig.await(rig::isSettled);
     }
-    rig.play(2000, 1, i -> shop.emit("job", Map.of("id", "j" + i)));
+    
   }
 
   @AfterEach
@@ -80,8 +82,11 @@ class RunawayRuleTest {
     rig.close();
   }
 
-  @Test
-  void anotherRuleGoesOnWhileItFallsBehind() {
+  /** With many jobs it is interrupted, and with few it is only put on short steps. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 2000})
+  void anotherRuleGoesOnWhileItFallsBehind(int jobs) {
+ start(jobs);
     rig.run(20);
 
     assertHoldIsReported();
@@ -89,7 +94,8 @@ class RunawayRuleTest {
 
   @Test
   void itsRemovalStopsItWhereItIsWithOneGapFromEveryCopy() {
-    rig.run(120);
+    start(2000);
+rig.run(120);
 
     assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false)))
         .get()
@@ -119,7 +125,11 @@ class RunawayRuleTest {
     assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
   }
 
-  private void assertHoldIsReported() {
+  private void start(int jobs) {
+ rig.play(jobs, 1, i -> shop.emit("job", Map.of("id", "j" + i)));
+}
+
+private void assertHoldIsReported() {
     shop.emit("hold", Map.of("id", "h"));
     rig.run(4);
     assertThat(rig.violated("settled", "id")).containsExactly("h");
