@@ -48,6 +48,7 @@ class RunawayRuleTest {
       new ShardRig(SOUND + RUNAWAY, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
   private final Application shop = rig.source("shop", "job", "hold", "capture");
   private final Map<Verdict, Set<Long>> copiesByGap = new HashMap<>();
+ private boolean isHeldBack = true;
 
   @BeforeEach
   void holdBackItsVerdicts() {
@@ -65,7 +66,7 @@ class RunawayRuleTest {
     rig.world
         .network()
         .setFilter((_, _, message) ->
-            message instanceof VerdictMessage.Publish publish
+            isHeldBack && message instanceof VerdictMessage.Publish publish
                 && VerdictBatch.ruleOf(publish.batch()).equals("nag"));
     int logNode = rig.cluster.map().log(LogChain.VERDICTS).primary().node();
     // No message is lost inside a node.
@@ -82,11 +83,20 @@ class RunawayRuleTest {
     rig.close();
   }
 
-  /** With many jobs it is interrupted, and with few it is only put on short steps. */
-  @ParameterizedTest
-  @ValueSource(ints = {60, 2000})
-  void anotherRuleGoesOnWhileItFallsBehind(int jobs) {
- start(jobs);
+  @Test
+  void anotherRuleGoesOnWhileItFallsBehindInStepsTooShortToInterrupt() {
+    isHeldBack = false;
+    start(100);
+    rig.run(2);
+    isHeldBack = true;
+    rig.run(20);
+
+    assertHoldIsReported();
+  }
+
+  @Test
+  void anotherRuleGoesOnWhileItIsInterrupted() {
+    start(2000);
     rig.run(20);
 
     assertHoldIsReported();
