@@ -19,6 +19,9 @@ State: fixed
 **Tests.** `RunawayRuleTest`, in which another rule's violation comes both meanwhile and afterwards. `EarlyStopsTest`, the two cases of `VerdictLogTest` in which a storm makes room, and `BacklogTest.stormsThatFillTheRoom...`.
 On three real nodes the other rule had no refusal and all ten alerts, and the removal took 2 s.
 
+The first fix has no test of its own. Without it alone, both of the other team's posts were refused on real nodes, but `RunawayRuleTest` passed, with 30 to 2,000 keys. Simulated work takes no time, so
+the rule is probably interrupted there before it settles on short steps.
+
 `WaitingVerdictsTest` demanded every verdict of a runaway up to its removal. It now replaces the rule in place of removing it, and demands the same.
 
 **Left.** Rules have no shares of CPU, and none is suspended. A runaway that nobody removes slows intake for all once it is 30 s behind, and holds up its shards' checkpoints.

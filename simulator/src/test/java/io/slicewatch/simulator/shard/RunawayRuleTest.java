@@ -1,7 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
@@ -48,10 +46,9 @@ class RunawayRuleTest {
       new ShardRig(SOUND + RUNAWAY, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
   private final Application shop = rig.source("shop", "job", "hold", "capture");
   private final Map<Verdict, Set<Long>> copiesByGap = new HashMap<>();
- private boolean isHeldBack = true;
 
   @BeforeEach
-  void holdBackItsVerdicts() {
+  void runAway() {
     rig.world
         .network()
         .addObserver((from, _, message) -> {
@@ -66,7 +63,7 @@ class RunawayRuleTest {
     rig.world
         .network()
         .setFilter((_, _, message) ->
-            isHeldBack && message instanceof VerdictMessage.Publish publish
+            message instanceof VerdictMessage.Publish publish
                 && VerdictBatch.ruleOf(publish.batch()).equals("nag"));
     int logNode = rig.cluster.map().log(LogChain.VERDICTS).primary().node();
     // No message is lost inside a node.
@@ -75,7 +72,7 @@ class RunawayRuleTest {
       rig.run(1);
       rig.await(rig::isSettled);
     }
-    
+    rig.play(2000, 1, i -> shop.emit("job", Map.of("id", "j" + i)));
   }
 
   @AfterEach
@@ -84,19 +81,7 @@ class RunawayRuleTest {
   }
 
   @Test
-  void anotherRuleGoesOnWhileItFallsBehindInStepsTooShortToInterrupt() {
-    isHeldBack = false;
-    start(100);
-    rig.run(2);
-    isHeldBack = true;
-    rig.run(20);
-
-    assertHoldIsReported();
-  }
-
-  @Test
-  void anotherRuleGoesOnWhileItIsInterrupted() {
-    start(2000);
+  void anotherRuleGoesOnWhileItFallsBehind() {
     rig.run(20);
 
     assertHoldIsReported();
@@ -104,8 +89,7 @@ class RunawayRuleTest {
 
   @Test
   void itsRemovalStopsItWhereItIsWithOneGapFromEveryCopy() {
-    start(2000);
-rig.run(120);
+    rig.run(120);
 
     assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false)))
         .get()
@@ -135,11 +119,7 @@ rig.run(120);
     assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
   }
 
-  private void start(int jobs) {
- rig.play(jobs, 1, i -> shop.emit("job", Map.of("id", "j" + i)));
-}
-
-private void assertHoldIsReported() {
+  private void assertHoldIsReported() {
     shop.emit("hold", Map.of("id", "h"));
     rig.run(4);
     assertThat(rig.violated("settled", "id")).containsExactly("h");
