@@ -337,9 +337,13 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |
 | [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
 | [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |
+| [N490](N490-time-comes-back-10-ms-behind.md) | partly fixed | cluster time once came back 10 ms behind after an outage |
 | [N520](N520-scout-and-a-second-lost-host.md) | open | the scout reports a violation that the engine calls a suspect, under a silent gap |
 | [N620](N620-check-misplaces-a-suspended-drop.md) | open | the simulator's check misplaces an event that a suspended source lost |
 | [N640](N640-repeating-timer-after-an-edit.md) | open | after an edit, a timer that fails again and again is reported only once more |
 | [N660](N660-restarting-bridge-holds-rules.md) | fixed | a bridge that kept restarting held its rules for ever, with no gap |
+| [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
 | [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
+| [N663](N663-successor-passes-an-unsent-spool.md) | fixed | a bridge's successor promised past the unsent spool of its predecessor |
+| [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |

@@ -207,6 +207,19 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
+  /** An uptime that seems 10 ms short stands for a pause between the readings of the two clocks. */
+  @Test
+  void aBusyNodeStillTakesTheTimeFromItsMonotonicClock() {
+    run(5000);
+    cluster.hosts().forEach(Host::kill);
+    setWallClocks(900);
+    run(5000);
+    cluster.hosts().forEach(host -> host.loseUptime(Duration.ofMillis(10)));
+    cluster.hosts().forEach(cluster::boot);
+    run(10_000);
+    assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(2 * MS));
+  }
+
   private static void storeClockAs(Class<? extends Record> format, Host host) {
     Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
     files.put(

@@ -144,10 +144,10 @@ public final class ClockMemory {
 
   private ClockVote voteFromMemory() {
     Guess guess = clock.guess();
-    Optional<Witness> uptime = byUptime();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
-    uptime.ifPresent(witnesses::add);
+    Optional<Witness> uptime = byUptime();
     long wallNs = context.wallNs();
+    uptime.ifPresent(witnesses::add);
     long floorNs = saved == null ? 0 : saved.clusterNs;
     long byWallNs = wallNs + (saved == null ? 0 : saved.aheadOfWallNs);
     witnesses.removeIf(witness -> witness.nowNs() + witness.errorNs() < floorNs);
@@ -212,14 +212,17 @@ public final class ClockMemory {
     long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
     long monotonicNs = context.monotonicNs() - saved.monotonicNs;
     long driftNs = Protocol.driftNs(elapsedNs);
-    if (Math.abs(monotonicNs - elapsedNs) < Uptime.GRAIN_NS) {
+    // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read a
+    // moment later, so it may be ahead by more than the uptime's rounding.
+    long aheadNs = monotonicNs - elapsedNs;
+    if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
       return Optional.of(new Witness(saved.clusterNs + monotonicNs, driftNs, 0));
     }
     Witness coarse =
         new Witness(saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
     // A suspension stops only the monotonic clock. An uptime that has counted less than that clock
     // may be a container's own, which began again, so it cannot overrule the wall clock.
-    boolean isShort = monotonicNs - elapsedNs > SHORTFALL_NS;
+    boolean isShort = aheadNs > SHORTFALL_NS;
     return isShort && !bearsOut(coarse, context.wallNs() + saved.aheadOfWallNs)
         ? Optional.empty()
         : Optional.of(coarse);

@@ -24,9 +24,11 @@ public final class MachineUptime {
   public static @Nullable Uptime read() {
     try {
       String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+      String shifts = namespaceShifts();
+      // This is read last, since callers compare it with clocks that they read next.
       String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
       return new Uptime(
-          boot + namespaceShifts(), new BigDecimal(seconds).movePointRight(9).longValue());
+          boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
     } catch (IOException | NumberFormatException notLinux) {
       return null;
     }
