@@ -43,3 +43,5 @@ Those with no numbers were weighed by reasoning.
 - While a holder is down, its gap goes on, since dead and cut off look alike.
 - Trouble at a node without a lease is known only afterwards. Violations of that stretch are raised and then withdrawn, true ones too.
 - Alerts on posted types come up to 0.3 s later while a lease runs.
+- With syncs of 800 ms, `SlowAnswersTest` now met backpressure, which its client did not expect. That is by chance: of twelve sync times from 720 to 950 ms, 8f41992a turned a post away at two, and this at three.
+  From 800 ms that client now retries, as a real one must, and the test has two slower cases.

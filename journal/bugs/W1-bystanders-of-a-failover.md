@@ -14,12 +14,13 @@ were called silent, and had 67 and 295 events refused as late, in two runs of tw
 | Sign | Covers |
 |---|---|
 | A source found a new primary on this node in the last second, in any lane (`Reconnections`) | The senders' queues |
-| A client has waited over 50 ms for its turn at a handshake (`WaitingClients`) | The node's queue, whoever fills it: new sources, HTTPS clients, or a crowd whose connections a firewall has reset |
+| A client has waited over 1 s for its turn at a handshake (`WaitingClients`) | The node's queue, whoever fills it: new sources, HTTPS clients, or a crowd whose connections a firewall has reset |
 
 | Option that lost | Why |
 |---|---|
 | Stop the count for a second whenever any source connects | A fleet of short jobs, or one source that flaps, would stop it for ever, and a dead source would then hold its rules for ever |
 | Have the handshake threads tell the lanes | They run at a low priority, so they are starved exactly when they have something to tell. The lanes ask instead |
+| Stop the count once a client has waited 50 ms | Built first: see [N666](N666-busy-port-hides-silence.md) |
 | Stop the count while the queue is not empty | With many HTTPS clients it may never be, though nobody waits long |
 
 **The first form could stop the count for good.** In one run of the fault check, a restarted node counted no silence for 110 s, so a vanished source held its rule. A client left the list when its handler heard that it had closed, but

@@ -198,7 +198,7 @@ class DelayedPostsTest {
     post("capture", "a");
     run(30);
 
-    operator.ask(cluster.map().log(0).primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {});
+    cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
     run(2);
 
     assertThat(verdicts()).contains("a not captured", "a no hold");
@@ -288,13 +288,13 @@ class DelayedPostsTest {
   }
 
   @Test
-  void ifNoPostComesTheVerdictOnlyWaits() {
+  void anOutageOfALeasesHolderIsAGapThoughNoPostFollows() {
     settleOne();
     post("hold", "a");
     outage();
     run(NEWCOMER_WAIT_S + 8);
 
-    assertThat(verdicts()).containsExactly("a not captured");
+    assertThat(verdicts()).containsOnly("* delayed", "a delayed");
   }
 
   @Test

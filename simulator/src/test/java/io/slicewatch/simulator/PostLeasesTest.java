@@ -131,6 +131,24 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).hasSize(1);
   }
 
+  /** The post that it held is never sent again, and rules stand still past the time for retries. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "25000, false", "0, true"})
+  void aHoldersRestartIsAGapHoweverLongRulesWait(int stragglesMs, boolean allRestart) {
+    var straggler = connect("straggler", "hold", "capture", "charge");
+    post(troubled, "hold", "a");
+    run(1000);
+    world.network().isolate(straggler.host().id());
+    run(1000);
+    var restarting = allRestart ? cluster.hosts() : List.of(world.host(troubled));
+    restarting.forEach(host -> host.kill());
+    restarting.forEach(cluster::boot);
+    run(stragglesMs);
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
+  }
+
   @Test
   void noAcceptedPostIsCalledLateAroundTheEndOfAGap() {
     post(troubled, "charge", "second");

@@ -67,6 +67,10 @@ final class PostTrouble {
   /** Posts that were sent since this time may have gone to a process that will never answer. */
   void processIsGone(long sinceNs, boolean hadLease) {
     suspect(sinceNs, LONGEST_RETRY_NS, hadLease);
+    if (hadLease) {
+      // The frontier may stand still until the trouble is over, as after every node was down.
+      logGap();
+    }
   }
 
   /** A post has come, which may be a retry whether or not it is accepted. */

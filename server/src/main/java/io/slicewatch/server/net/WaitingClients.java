@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  */
 final class WaitingClients {
   /** Shorter waits are usual on a node with many HTTPS clients, and make no source look silent. */
-  private static final long LONG_NS = Duration.ofMillis(50).toNanos();
+  private static final long LONG_NS = Duration.ofSeconds(1).toNanos();
 
   private final SequencedMap<Channel, Long> sinceNs = new LinkedHashMap<>();
 

@@ -17,9 +17,9 @@ class WaitingClientsTest {
   @Test
   void aQueueThatIsNeverEmptyButMovesKeepsNobodyLong() {
     for (int client = 0; client < 100; client++) {
-      clients.add(channels.get(client + 2), client * 10L * MS);
+      clients.add(channels.get(client + 2), client * 200L * MS);
       clients.remove(channels.get(client));
-      assertThat(clients.anyWaitsLong(client * 10L * MS)).isFalse();
+      assertThat(clients.anyWaitsLong(client * 200L * MS)).isFalse();
     }
   }
 
@@ -27,10 +27,10 @@ class WaitingClientsTest {
   void oneThatStandsStillDoesUntilItsOldestHasGone() {
     clients.add(channels.get(0), 0);
     clients.add(channels.get(1), 990 * MS);
-    assertThat(clients.anyWaitsLong(1000 * MS)).isTrue();
+    assertThat(clients.anyWaitsLong(1500 * MS)).isTrue();
 
     clients.remove(channels.get(0));
-    assertThat(clients.anyWaitsLong(1000 * MS)).isFalse();
+    assertThat(clients.anyWaitsLong(1500 * MS)).isFalse();
   }
 
   @Test
@@ -38,6 +38,6 @@ class WaitingClientsTest {
     clients.add(channels.get(0), 0);
     channels.get(0).finishAndReleaseAll();
 
-    assertThat(clients.anyWaitsLong(1000 * MS)).isFalse();
+    assertThat(clients.anyWaitsLong(1500 * MS)).isFalse();
   }
 }

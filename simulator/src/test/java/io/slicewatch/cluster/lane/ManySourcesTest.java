@@ -103,11 +103,12 @@ class ManySourcesTest {
   void undeclaredNamesNeitherStopALaneNorCloseIt() {
     for (int post = 0; post < 1200; post++) {
       int first = 60 * post;
+      long timeNs = post % 2 == 0 ? rig.nowNs() : Post.ABSENT;
       List<EventSchema> names =
           IntStream.range(first, first + 60).mapToObj(i -> EventSchema.of("job_" + i)).toList();
       List<Post.Line> lines =
           IntStream.range(0, 60)
-              .mapToObj(i -> new Post.Line(i, i, rig.nowNs(), Post.ABSENT, false, -1, 0, 0))
+              .mapToObj(i -> new Post.Line(i, i, timeNs, Post.ABSENT, false, -1, 0, 0))
               .toList();
       Post.OwnTimes times = post % 2 == 0 ? new Post.OwnTimes(0, rig.nowNs() - 1, false) : null;
       Post.Part part =
