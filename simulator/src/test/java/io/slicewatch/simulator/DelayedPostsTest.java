@@ -198,7 +198,10 @@ class DelayedPostsTest {
     post("capture", "a");
     run(30);
 
-    cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
+    cluster
+        .map()
+        .lanes()
+        .forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
     run(2);
 
     assertThat(verdicts()).contains("a not captured", "a no hold");

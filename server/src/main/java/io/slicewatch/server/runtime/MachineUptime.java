@@ -27,8 +27,7 @@ public final class MachineUptime {
       String shifts = namespaceShifts();
       // This is read last, since callers compare it with clocks that they read next.
       String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-      return new Uptime(
-          boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
+      return new Uptime(boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
     } catch (IOException | NumberFormatException notLinux) {
       return null;
     }
