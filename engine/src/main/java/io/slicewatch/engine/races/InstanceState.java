@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One instance, or its absence, as an immutable value.
  *
  * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
- * @param variables packed one after another, and then perhaps {@link #INEXACT}. It is null if they could be anything
+ * @param variables packed one after another, and then perhaps {@link #INEXACT}. It is null if they
+ *     could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};
@@ -36,16 +37,23 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   }
 
   static byte[] marked(byte[] variables, boolean isInexact) {
-    return isInexact ? ByteBuffer.allocate(variables.length + 1).put(variables).put(INEXACT).array() : variables;
+    return isInexact
+        ? ByteBuffer.allocate(variables.length + 1).put(variables).put(INEXACT).array()
+        : variables;
   }
 
-  /** Whether a step with an error bound opened it or set its variables, in a rule that stores times. */
+  /**
+   * Whether a step with an error bound opened it or set its variables, in a rule that stores times.
+   */
   boolean holdsInexactTimes() {
-    return variables == null || (variables.length > 0 && variables[variables.length - 1] == INEXACT);
+    return variables == null
+        || (variables.length > 0 && variables[variables.length - 1] == INEXACT);
   }
 
   InstanceState withInexactTimes() {
-    return variables == null || holdsInexactTimes() ? this : new InstanceState(state, marked(variables, true), deadline);
+    return variables == null || holdsInexactTimes()
+        ? this
+        : new InstanceState(state, marked(variables, true), deadline);
   }
 
   static byte[] pack(Frame frame, Variables declared) {

@@ -157,7 +157,8 @@ final class ScenarioSteps {
 
   /** How far the time from an earlier step, which a variable holds, to an event may be off. */
   static long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
-    long usualNs = event.errorNs() == 0 && !met.holdsInexactTimes() ? 0 : StoredTimes.USUAL_ERROR_NS;
+    long usualNs =
+        event.errorNs() == 0 && !met.holdsInexactTimes() ? 0 : StoredTimes.USUAL_ERROR_NS;
     return event.errorNs() + Math.max(usualNs, event.met().errorNs(level));
   }
 
@@ -165,13 +166,18 @@ final class ScenarioSteps {
   boolean dependsOnClock(Scenario trace, SliceEvent event) {
     return !event.isLost()
         && (storesBadTime(event)
-            || IntStream.rangeClosed(0, trace.top()).anyMatch(level -> startErrorNs(trace, event, level) > 0)
+            || IntStream.rangeClosed(0, trace.top())
+                .anyMatch(level -> startErrorNs(trace, event, level) > 0)
             || (commutation.isSteeredByTime(event.trigger()) && event(trace, event).size() > 1));
   }
 
   /** The error of a deadline that an exact event starts from an inexact time, or else 0. */
   private int startErrorNs(Scenario met, SliceEvent event, int level) {
-    return event.errorNs() == 0 && startingFromOld.get(event.trigger()) && met.original(level).holdsInexactTimes() ? StoredTimes.LEAST_ERROR_NS : 0;
+    return event.errorNs() == 0
+            && startingFromOld.get(event.trigger())
+            && met.original(level).holdsInexactTimes()
+        ? StoredTimes.LEAST_ERROR_NS
+        : 0;
   }
 
   private boolean storesBadTime(SliceEvent event) {
@@ -197,7 +203,11 @@ final class ScenarioSteps {
       }
     }
     return event(
-        met, event, level -> new Moment(event.timeNs(), event.timerStart(level), event.span()).widenedTo(startErrorNs(scenario, event, level)));
+        met,
+        event,
+        level ->
+            new Moment(event.timeNs(), event.timerStart(level), event.span())
+                .widenedTo(startErrorNs(scenario, event, level)));
   }
 
   private List<Scenario> event(Scenario scenario, SliceEvent event, IntFunction<Moment> momentAt) {
@@ -336,9 +346,14 @@ final class ScenarioSteps {
       return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
     }
     boolean isKnown = knowsVariables || overwritesAll(line);
-    boolean isInexact = storesTimes && (before.holdsInexactTimes() || moment.possible().firstNs() < moment.possible().lastNs());
+    boolean isInexact =
+        storesTimes
+            && (before.holdsInexactTimes()
+                || moment.possible().firstNs() < moment.possible().lastNs());
     byte[] variables =
-        isKnown && line.sets() ? InstanceState.marked(InstanceState.pack(frame, declared), isInexact) : before.variables();
+        isKnown && line.sets()
+            ? InstanceState.marked(InstanceState.pack(frame, declared), isInexact)
+            : before.variables();
     return List.of(new Taken(moved(before, line, variables, isKnown, moment), line));
   }
 

@@ -1,10 +1,8 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Deadline;
@@ -123,7 +121,8 @@ final class StoredTimes {
 
   private static boolean decidesDeadlines(Rule text) {
     Set<Expr> times = timesInDeadlines(text);
-    return timerStarts(text).anyMatch(line -> keepsAny(line, deadlineOf(text.states().get(line.target())), times));
+    return timerStarts(text)
+        .anyMatch(line -> keepsAny(line, deadlineOf(text.states().get(line.target())), times));
   }
 
   private static Stream<Transition> timerStarts(Rule text) {

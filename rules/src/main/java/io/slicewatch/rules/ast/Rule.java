@@ -92,6 +92,8 @@ public record Rule(
 
   /** Whether some line sets a variable from {@code time}. */
   public boolean storesTimes() {
-    return states.stream().flatMap(state -> state.transitions().stream()).anyMatch(Transition::storesTime);
+    return states.stream()
+        .flatMap(state -> state.transitions().stream())
+        .anyMatch(Transition::storesTime);
   }
 }
