@@ -111,9 +111,11 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [S9](S9-speeds-not-met.md) | open | speeds that were aimed for, and are not met |
 | [W1](W1-bystanders-of-a-failover.md) | fixed | after a failover, live sources of the heir's other lane were called silent |
 | [W2](W2-agent-exits-without-draining.md) | fixed | a clean stop of a pod lost events, and left a silent source |
-| [W3](W3-runaway-rule.md) | fixed | a runaway rule stalled the lanes, outlived its removal, and pushed out other rules' verdicts |
+| [W3](W3-runaway-rule.md) | partly fixed | a runaway rule stalled the lanes, outlived its removal, and pushed out other rules' verdicts |
 | [W4](W4-same-file-name.md) | fixed | one team's `main.rules` erased another's rules and instances |
-| [W5](W5-edits-fill-the-heap.md) | fixed | a dozen edits ran a node out of heap |
+| [W5](W5-edits-fill-the-heap.md) | partly fixed | a dozen edits ran a node out of heap |
+| [W6](W6-small-mass-loss-hides-violations.md) | fixed | after 20,000 drops, a quarter of the true violations had no verdict |
+| [W7](W7-held-back-fills-memory.md) | fixed | what a gap held back stopped intake, or was forgotten after a day |
 | [W9](W9-prompt-retry-is-blamed.md) | fixed | a post without a time that was retried within a second of a power loss was blamed |
 | [W10](W10-post-beside-a-cut-off-node.md) | fixed | a client that was cut off together with its node was blamed, with no gap |
 | [W11](W11-accepted-post-called-late.md) | fixed | a post that got a 200 was reported as refused |
@@ -329,7 +331,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N400](N400-bad-verdict-keeps-a-webhook-down.md) | fixed | a verdict that crashed its webhook kept all others from it |
 | [N410](N410-a-test-jvm-crashed-once.md) | open | the JVM that ran the simulator's seeds once crashed |
 | [N411](N411-starting-node-resets-a-client.md) | fixed | a node that was starting could reset a client's connection |
-| [N413](N413-out-of-memory-after-a-dismissal.md) | open | a shard that was full of doubt at times stayed so after a dismissal |
+| [N413](N413-out-of-memory-after-a-dismissal.md) | fixed | a shard that was full of doubt at times stayed so after a dismissal |
 | [N414](N414-client-cut-off-with-a-minority.md) | fixed | posts without times from a client that was cut off from the cluster, or from one node, were blamed |
 | [N415](N415-one-id-with-two-totals.md) | fixed | one violation was reported with two totals |
 | [N416](N416-slow-links-and-posts-without-times.md) | fixed | two scenarios of the check of promises fail, for causes that were not traced |
@@ -347,3 +349,9 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N663](N663-successor-passes-an-unsent-spool.md) | fixed | a bridge's successor promised past the unsent spool of its predecessor |
 | [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
+| [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
+| [N684](N684-cut-off-node-restarts.md) | open | a node without a lease that restarts while it is cut off forgets the posts that it turned away |
+| [N685](N685-report-after-a-dismissal.md) | fixed | after a dismissal, a returning node's report of posts that it had turned away withdrew nothing |
+| [N700](N700-restart-forgotten-while-rules-wait.md) | fixed | the restart of a lease's holder made no gap if rules then stood still |
+| [N701](N701-every-stored-time-was-noted.md) | fixed | a rule with `since` kept an entry for every key that had ended |
+| [N702](N702-stored-error-by-the-stretch.md) | fixed | an exact event's verdict depended on where a stretch ended |

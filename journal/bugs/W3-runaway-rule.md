@@ -1,6 +1,6 @@
 # W3: a runaway rule stalled the lanes, outlived its removal, and pushed out other rules' verdicts
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that used the product with its defaults, and wrote `after 1ms` for `after 1m` in a rule with 2,000 keys.
 

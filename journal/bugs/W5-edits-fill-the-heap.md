@@ -1,6 +1,6 @@
 # W5: a dozen edits ran a node out of heap
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that stress-tested real processes. [H6](H6-edits-names-and-releases.md) had been marked fixed with no test of the whole.
 

@@ -53,7 +53,7 @@ class ConsoleTest {
 
       page.navigate("http://" + node);
       assertThat(page.getByText("No verdicts here")).isVisible();
-      Assertions.assertThat(new Described(node).post("/v1/events", EVENTS).status()).isEqualTo(200);
+      Assertions.assertThat(new Described(node).post(POST, EVENTS).status()).isEqualTo(200);
       checkAlerts(page);
       checkRulesAndLookUp(page);
       checkAStormAndAHungNode(page, scratch);

@@ -12,6 +12,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,17 +76,51 @@ class PostLeasesTest extends ClusterScenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norIsAPostThatIsCutOffWithItsNode(boolean hasLease) {
-    post(hasLease ? troubled : healthy, "hold", "a");
-    run(1500);
-    world.network().isolate(troubled);
-    run(300);
-    assertThat(submit(troubled, "capture", "a", 0)).isInstanceOf(PostDesk.Unanswered.class);
+    turnAwayACaptureBehindACut(hasLease);
     run(120_000);
     world.network().healAll();
     post(healthy, "capture", "a");
 
     assertOnlyAPlantedViolationStands();
     assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+  }
+
+  @Test
+  void aHolderThatReturnsAfterADismissalStillWithdrawsWhatItKeptOut() {
+    turnAwayACaptureBehindACut(true);
+    run(10_000);
+    dismissAll();
+    run(15_000);
+    assertThat(standing()).containsExactly("a");
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  @KnownBug("N684")
+  void soDoesANodeWithoutALeaseThatRestartedWhileItWasCutOff() {
+    turnAwayACaptureBehindACut(false);
+    run(10_000);
+    world.host(troubled).kill();
+    cluster.boot(world.host(troubled));
+    run(30_000);
+    world.network().healAll();
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  private void turnAwayACaptureBehindACut(boolean hasLease) {
+    post(hasLease ? troubled : healthy, "hold", "a");
+    run(1500);
+    world.network().isolate(troubled);
+    run(300);
+    assertThat(submit(troubled, "capture", "a", 0)).isInstanceOf(PostDesk.Unanswered.class);
+  }
+
+  private void dismissAll() {
+    cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
   }
 
   @ParameterizedTest
@@ -107,10 +142,7 @@ class PostLeasesTest extends ClusterScenario {
     if (isDrained) {
       operator.await(new Request.Drain(troubled, false));
     } else {
-      cluster
-          .map()
-          .lanes()
-          .forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
+      dismissAll();
     }
     plant();
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));

@@ -113,7 +113,10 @@ final class PostTrouble {
                   trouble().isGap()));
     }
     Note.PostGap logged = draft.state().postGap();
-    if (logged.untilNs() > types.frontierNs()) {
+    if (gapId == Gap.ALL) {
+      // Posts that a node reports later are news, even if they lie in what was dismissed.
+      draft.note(Note.PostGap.NONE);
+    } else if (logged.untilNs() > types.frontierNs()) {
       draft.note(new Note.PostGap(logged.types(), logged.fromNs(), types.frontierNs()));
     }
   }
