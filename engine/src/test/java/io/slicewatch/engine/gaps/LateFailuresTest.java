@@ -11,6 +11,7 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +87,17 @@ class LateFailuresTest extends Scenarios {
 
     assertThat(suspects(CLOSED)).isEmpty();
     assertThat(verdicts(CLOSED)).contains("a 2 inconclusive");
+  }
+
+  @Test
+  @KnownBug("N683")
+  void aNewcomersEndThatOnlyPutOffATimeoutIsASuspect() {
+    program = door("expect lock followed by unlock within 20s");
+    step(0, "lock");
+    step(3, "unlock").arrivingAt(60);
+    step(8, "lock");
+
+    assertThat(suspects("r")).hasSize(1);
   }
 
   @Test
