@@ -120,7 +120,10 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   private void dismissAll() {
-    cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
+    cluster
+        .map()
+        .lanes()
+        .forEach(lane -> operator.ask(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {}));
   }
 
   @ParameterizedTest
