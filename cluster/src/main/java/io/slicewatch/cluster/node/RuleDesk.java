@@ -68,6 +68,7 @@ public final class RuleDesk implements Actor {
   private final Context context;
   private final Programs programs;
   private final ClusterClock clock;
+  private final ReplacedVersions replaced;
   private final ArrayDeque<Apply> queue = new ArrayDeque<>();
   private @Nullable Job job;
   private @Nullable ClusterMap prepared;
@@ -78,6 +79,7 @@ public final class RuleDesk implements Actor {
     this.context = context;
     this.programs = services.programs();
     this.clock = services.clock();
+    this.replaced = new ReplacedVersions(services.memoryBytes());
   }
 
   public static Address address(int node) {
@@ -143,6 +145,7 @@ public final class RuleDesk implements Actor {
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
     Job started =
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
+    replaced.checkRoom(programs.latest(map), RuleChange.between(before, started.rules));
     Request change = changeFor(started);
     job = started;
     List<Hazard> hazards = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
@@ -56,6 +57,32 @@ class EditsAndMemoryTest {
     assertThat(rig.violated("once", "id")).containsExactly("twice");
   }
 
+  @Test
+  void anEditIsRefusedWhileTooManyReplacedVersionsRun() {
+    shop.emit("pay", Map.of("id", "twice"));
+    int fitting = 21;
+    for (int number = 0; number < fitting; number++) {
+      assertThat(applyDeadline(number)).isInstanceOf(Reply.Applied.class);
+      rig.run(1);
+      shop.emit("e", Map.of("id", "open-" + number));
+      rig.run(1);
+    }
+
+    assertThat(applyDeadline(fitting)).isInstanceOf(Reply.Refused.class).asString().contains("replaced versions");
+
+    for (int number = 0; number < fitting; number++) {
+      shop.emit("pay", Map.of("id", "open-" + number));
+    }
+    shop.emit("pay", Map.of("id", "twice"));
+    rig.run(30);
+    assertThat(applyDeadline(fitting)).isInstanceOf(Reply.Applied.class);
+    assertThat(rig.violated("once", "id")).containsExactly("twice");
+  }
+
+  private Message applyDeadline(int number) {
+    return apply("expect e followed by pay within " + (1000 - number) + "m", true);
+  }
+
   private long heapAfterEdits(int count) {
     for (int i = 0; i < count; i++) {
       edit(programs.size());
@@ -68,12 +95,14 @@ class EditsAndMemoryTest {
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
-  private void edit(int number) {
-    String rule = "rule r%d per id { expect e at most 5 times in any " + (1000 + number) + "ms }\n";
+  private Message apply(String body, boolean fresh) {
+    String rule = "rule r%d per id { " + body + " }\n";
     String text = IntStream.range(0, RULES).mapToObj(rule::formatted).collect(joining());
-    assertThat(rig.operator.await(new Request.ApplyRules(Map.of("edited", text), false, false)))
-        .get()
-        .isInstanceOf(Reply.Applied.class);
+    return rig.operator.await(new Request.ApplyRules(Map.of("edited", text), fresh, false)).orElseThrow();
+  }
+
+  private void edit(int number) {
+    assertThat(apply("expect e at most 5 times in any " + (1000 + number) + "ms", false)).isInstanceOf(Reply.Applied.class);
     rig.play(20, 1, i -> shop.emit("e", Map.of("id", number + "-" + i / 2)));
     NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
     programs.add(
