@@ -1,6 +1,6 @@
 # W21: under a gap, certain violations of "never both" were only suspects
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, with the README's own rule, and by [brute force](../every-history.md).
 

@@ -10,6 +10,7 @@ import io.slicewatch.engine.gaps.Case.TimerListener;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -400,6 +401,25 @@ final class Cases {
   private boolean isTotalLostForGood(Case doubt) {
     return doubt.hasLostTotal()
         && (shape.keepsTotals || ++doubt.stepsWithLostTotal > MOST_STEPS_WITH_LOST_TOTAL);
+  }
+
+  /** A review must not fire a hidden timer that the next event may yet overtake, by its bound. */
+  boolean putsOffReview(Case doubt, long timeNs) {
+    if (timeNs <= doubt.touchedNs || timeNs >= doubt.nextStopNs()) {
+      return false;
+    }
+    Case before = get(doubt.binding);
+    long beforeNs = Math.max(doubt.nextNs, timeNs - Edges.MOST_OVERHANG_NS);
+    before.reach(timeline, beforeNs, TimerListener.NOBODY);
+    boolean isClose =
+        Arrays.stream(before.possible)
+            .flatMap(belief -> belief.hidden().stream())
+            .anyMatch(world -> world.deadlineNs().high() <= timeNs);
+    if (isClose) {
+      doubt.reviewNs = Value.later(timeNs, timeNs - doubt.touchedNs);
+      put(doubt, dueNs(doubt));
+    }
+    return isClose;
   }
 
   /** Stores or forgets a case that, like the rows, has been brought to this time. */

@@ -178,8 +178,10 @@ final class Tracker {
       long dueNs = cases.table.near.firstDueNs();
       sidetracks.pass(dueNs, true);
       Case due = cases.get(next);
-      due.pass(timeline, dueNs, judge);
-      cases.review(due, dueNs);
+      if (!cases.putsOffReview(due, dueNs)) {
+        due.pass(timeline, dueNs, judge);
+        cases.review(due, dueNs);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -87,6 +88,16 @@ final class EveryHistoryTest {
     if (System.getProperty("seeds") == null) {
       assertThat(percent).isGreaterThanOrEqualTo(leastPercent);
     }
+  }
+
+  /** A hidden parent's timers end a minute after its last event, just as its case is reviewed. */
+  @Test
+  void aReviewFiresNoHiddenTimerThatAnEventMayOvertake() {
+    RandomSlices slices = new RandomSlices(new SplittableRandom(502453));
+    UncertainSlice slice = slices.slice(slices.machine(), Mishap.ALL, 9);
+
+    assertThat(new EveryHistory(slice).failingStepsNs()).hasSize(2);
+    assertThat(new ToldSlice(slice, 502453).violationsNs()).isEmpty();
   }
 
   /** The oracle is not told of the news that changes no history. */
