@@ -11,9 +11,9 @@ import java.util.List;
  */
 final class ReplacedVersions {
   /** A node's memory for each pair of a replaced version that runs and a further edit of its rule. */
-  private static final long BYTES_PER_PAIR = 512 << 10;
+  private static final long BYTES_PER_PAIR = 1 << 20;
 
-  private static final long LEAST_PAIRS = 1024;
+  private static final long LEAST_PAIRS = 512;
 
   private final long mostPairs;
 

@@ -60,7 +60,7 @@ class EditsAndMemoryTest {
   @Test
   void anEditIsRefusedWhileTooManyReplacedVersionsRun() {
     shop.emit("pay", Map.of("id", "twice"));
-    int fitting = 21;
+    int fitting = 15;
     for (int number = 0; number < fitting; number++) {
       assertThat(applyDeadline(number)).isInstanceOf(Reply.Applied.class);
       rig.run(1);
