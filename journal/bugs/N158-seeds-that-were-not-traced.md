@@ -41,3 +41,4 @@ Seed 97001834, the withdrawal, was traced part of the way. After many outages wi
 `Intake.logUnsure` starts such a `clock` gap at the bound, and does not stop at the source's last promise. The withdrawal is right for that gap, so the fault, if any, is the gap's width. Whether the promise can be trusted there was not settled.
 
 Of 3,000 new seeds from 120000000, 2,998 passed. 120000982 had a guess of the time that no fault explains, and 120002073 left a suspect where every order of a race fails. Neither was traced.
+Seed 122000925, among 1,200 more, left such a suspect too. All three are in `seeds.csv`.
