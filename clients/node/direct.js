@@ -8,6 +8,8 @@ const { MessageChannel, Worker, receiveMessageOnPort } = require('node:worker_th
 const { parseAddresses, readCredentials } = require('./cluster');
 const { WORDS, sizeOf } = require('./shared');
 
+const FIRST_ANSWER_WAIT_MS = 2000;
+
 /** One incarnation of a source. */
 class DirectSpool {
   constructor({ bufferBytes, warn, ...settings }) {
@@ -19,6 +21,7 @@ class DirectSpool {
     this.writtenBytes = 0n;
     this.warn = warn;
     this.lastProblem = '';
+    this.answerDueMs = performance.now() + FIRST_ANSWER_WAIT_MS;
     this.words = new BigInt64Array(new SharedArrayBuffer(8 * Object.keys(WORDS).length));
     const { port1, port2: port } = new MessageChannel();
     this.port = port1.on('message', (news) => this.hear(news));
@@ -66,6 +69,12 @@ class DirectSpool {
 
   isWatched() {
     return Atomics.load(this.words, WORDS.watched) !== 0n;
+  }
+
+  /** Blocks until it is watched, but only in its first seconds. Gives whether it is. */
+  waitForFirstAnswer() {
+    Atomics.wait(this.words, WORDS.watched, 0n, Math.max(0, this.answerDueMs - performance.now()));
+    return this.isWatched();
   }
 
   problem() {

@@ -12,7 +12,10 @@ export class Emitter {
     options: { events: string[]; spoolDir?: string; bufferBytes?: number; cluster?: string; credentials?: string },
   );
 
-  /** Writes an event to the spool. It returns false if that was dropped, which is a gap. */
+  /**
+   * Writes an event to the spool. It returns false if that was dropped, which is a gap. With
+   * `cluster`, in a worker thread, it blocks until the source is watched or is 2 s old.
+   */
   emit(
     event: string,
     fields: Record<string, string | number | bigint | boolean>,

@@ -2,6 +2,7 @@
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
+const { isMainThread } = require('node:worker_threads');
 const { SpoolFolder } = require('./spool');
 const tags = require('./tags');
 
@@ -111,8 +112,17 @@ class Emitter {
     this._warn(problem);
     if (isExiting) {
       this._settleAtExit();
+    } else if (this._isDirect && !isMainThread) {
+      this._waitIfUnwatched();
     }
     return !problem;
+  }
+
+  /** A worker often ends with no exit listener, and only a watched source's loss is a gap. */
+  _waitIfUnwatched() {
+    if (this._spool && !this._spool.isWatched() && !this._spool.waitForFirstAnswer()) {
+      this._warn('is not watched yet, so events that this worker leaves unsent are no gap', warnAtOnce);
+    }
   }
 
   /** Returns what went wrong, if anything did. */

@@ -78,6 +78,7 @@ class Relay {
     Atomics.add(words, WORDS.sentBytes, BigInt(size));
     this.report('');
     Atomics.store(words, WORDS.watched, 1n);
+    Atomics.notify(words, WORDS.watched);
     return closes;
   }
 

@@ -17,6 +17,7 @@ from .cluster import Caller, Cluster, Reading, Unanswered
 
 _PROMISE_EVERY_S = 0.2
 _RETRY_PAUSE_S = 0.1
+_FIRST_ANSWER_WAIT_S = 2.0
 _BATCH_BYTES = 256 << 10
 # What an event takes in the buffer, beside its JSON.
 _OVERHEAD_BYTES = 200
@@ -57,6 +58,7 @@ class DirectSpool:
         self.is_closed = False
         self._buffer_bytes = buffer_bytes
         self._written_bytes = 0
+        self._answer_due_s = time.monotonic() + _FIRST_ANSWER_WAIT_S
         self._relay = _Relay(self)
         self._thread = threading.Thread(target=self._relay.run, name="slicewatch", daemon=True)
         try:
@@ -86,6 +88,12 @@ class DirectSpool:
 
     def is_watched(self) -> bool:
         return self._relay.is_watched
+
+    def wait_for_first_answer(self) -> bool:
+        """Waits until it is watched, but only in its first seconds. Gives whether it is."""
+        while not self.is_watched() and time.monotonic() < self._answer_due_s:
+            time.sleep(0.002)
+        return self.is_watched()
 
     def problem(self) -> str:
         unheard = "" if self.is_watched() else "has had no answer from the cluster"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import functools
 import json
 import logging
 import os
@@ -14,6 +15,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
+from types import ModuleType
 from typing import TYPE_CHECKING, NamedTuple
 from uuid import UUID
 
@@ -36,6 +38,7 @@ _emitters: weakref.WeakSet[Emitter] = weakref.WeakSet()
 # Those that have a source to close at the exit, even if the application has let go of them.
 _sending: set[Emitter] = set()
 _is_exiting = False
+_importing_pid = os.getpid()
 # By process, since a child may inherit a lock that is held.
 _fork_locks: dict[int, threading.RLock] = {}
 
@@ -158,6 +161,7 @@ class Emitter:
 
         `after` is a causal tag, and `trace` a W3C trace ID or traceparent for the evidence.
         It returns false if the event was dropped, which is a gap.
+        With `cluster`, in a child process, it waits until the source is watched or is 2 s old.
         """
         cause = tags.parse(after)
         body, is_whole = _describe(event, fields, trace)
@@ -183,7 +187,16 @@ class Emitter:
             self._settle_at_exit()
         elif self._closes_after_emit and not depth:
             self.close()
+        elif self._is_direct:
+            self._wait_if_unwatched_child()
         return not problem
+
+    def _wait_if_unwatched_child(self) -> None:
+        """Children often end with no exit handler, and only a watched source's loss is a gap."""
+        spool = self._spools.get(0)
+        if spool and not isinstance(spool, Spool) and not spool.is_watched() and _is_child():
+            if not spool.wait_for_first_answer():
+                self._warn("is not watched yet, so events that this child leaves unsent are no gap")
 
     def _spool_at(self, depth: int) -> Spool | DirectSpool:
         spool = self._spools.get(depth)
@@ -328,12 +341,29 @@ class Emitter:
             self._spool_at(0)
 
 
+def _is_child() -> bool:
+    parent_process = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
+    return os.getpid() != _importing_pid or bool(parent_process and parent_process())
+
+
 def _close_at_exit(emitter: Emitter) -> None:
     # A child of multiprocessing runs none of its parent's exit handlers.
     if not _sending and (util := sys.modules.get("multiprocessing.util")):
         if sys.modules["multiprocessing"].parent_process():
-            util.Finalize(None, _settle_all_at_exit, exitpriority=0)
+            _add_finalizer(util)
+        else:
+            _add_finalizer_in_children(util)
     _sending.add(emitter)
+
+
+def _add_finalizer(util: ModuleType) -> None:
+    util.Finalize(None, _settle_all_at_exit, exitpriority=0)
+
+
+@functools.cache
+def _add_finalizer_in_children(util: ModuleType) -> None:
+    """A fork server's child imports the application before it knows that it is a child."""
+    util.register_after_fork(util, _add_finalizer)
 
 
 def _settle_all_at_exit() -> None:

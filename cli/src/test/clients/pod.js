@@ -4,9 +4,11 @@
 const assert = require('node:assert');
 const { once } = require('node:events');
 const { setTimeout: sleep } = require('node:timers/promises');
+const { Worker, isMainThread } = require('node:worker_threads');
 const { Emitter } = require('../../../../clients/node');
 
 const [name, prefix, cluster] = process.argv.slice(2);
+const startMs = performance.now();
 const emitter = new Emitter(prefix, { events: ['lend', 'give_back'], cluster, bufferBytes: 2 << 20 });
 const lend = (book) => assert(emitter.emit('lend', { book: `${prefix}-${book}` }));
 const giveBack = (book, more) => emitter.emit('give_back', { book: `${prefix}-${book}`, ...more });
@@ -35,6 +37,17 @@ const CASES = {
     process.exit();
   },
 
+  async children() {
+    if (isMainThread) {
+      await once(new Worker(__filename, { argv: process.argv.slice(2) }), 'exit');
+    } else {
+      // It may be late, so it is of a type that no rule uses.
+      assert(emitter.emit('ping', {}));
+      assert(emitter.isWatched() || performance.now() - startMs > 1900);
+    }
+    assert(emitter.close(60000));
+  },
+
   async overflow() {
     lend('dropped');
     console.log('watched');
@@ -59,7 +72,7 @@ const CASES = {
 };
 
 async function main() {
-  assert(name === 'nobody' || (await emitter.waitUntilWatched(60000)));
+  assert(name === 'nobody' || !isMainThread || (await emitter.waitUntilWatched(60000)));
   await CASES[name]();
 }
 

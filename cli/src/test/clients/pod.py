@@ -3,6 +3,7 @@
 import atexit
 import itertools
 import multiprocessing
+import os
 import select
 import sys
 import time
@@ -51,6 +52,27 @@ def exit():
     child.join()
 
 
+def children():
+    if os.fork() == 0:
+        start_s = time.monotonic()
+        # It may be late, so it is of a type that no rule uses.
+        assert emitter.emit("ping", {})
+        assert emitter.stats().watched or time.monotonic() - start_s > 1.9
+        assert emitter.close(60)
+        os._exit(0)
+    assert os.wait()[1] == 0
+    multiprocessing.set_forkserver_preload([])
+    child = multiprocessing.get_context("forkserver").Process(target=lend_once_watched)
+    child.start()
+    child.join()
+    assert emitter.close(60)
+
+
+def lend_once_watched():
+    assert emitter.wait_until_watched(60)
+    lend("kept")
+
+
 def overflow():
     lend("dropped")
     print("watched", flush=True)
@@ -73,5 +95,6 @@ def steady():
     print(f"{count // 20 + 1} kept")
 
 
-assert case == "nobody" or emitter.wait_until_watched(60)
-globals()[case]()
+if __name__ == "__main__":
+    assert case == "nobody" or emitter.wait_until_watched(60)
+    globals()[case]()

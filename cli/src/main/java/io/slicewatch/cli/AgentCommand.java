@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,24 +48,27 @@ final class AgentCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String addresses = String.join(",", cluster.endpoints());
-    SpoolAgent spools =
-        SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
-    System.err.println("watching for the spools of dead processes");
-    boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
-    ClientAgent clients =
-        new ClientAgent(isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(() -> {
-              if (!hasFailed) {
-                Runtime.getRuntime().halt(drain(clients, spools));
-              }
-            }));
+    CompletableFuture<Runnable> onStop = new CompletableFuture<>();
+    // A signal may come while the agent starts, and the hook then waits for that to end.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> onStop.join().run()));
     try {
+      String addresses = String.join(",", cluster.endpoints());
+      SpoolAgent spools =
+          SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
+      System.err.println("watching for the spools of dead processes");
+      boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
+      ClientAgent clients =
+          new ClientAgent(
+              isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println);
+      onStop.complete(() -> {
+        if (!hasFailed) {
+          Runtime.getRuntime().halt(drain(clients, spools));
+        }
+      });
       clients.run();
     } finally {
       hasFailed = true;
+      onStop.complete(() -> {});
     }
     return 0;
   }

@@ -69,6 +69,20 @@ class ClientsInPodsTest {
   }
 
   @Test
+  void anAgentThatIsStoppedWhileItStartsStillDrains() throws IOException {
+    // No rule uses this type, so the late event casts no doubt on the other tests' verdicts.
+    String job = "import slicewatch; slicewatch.Emitter('early', ['ping']).emit('ping', {})";
+    assertEndWell(List.of(startInPod(new ProcessBuilder("python3", "-c", job))));
+    Process agent = startInPod(Processes.command("agent", "--drain=5m"));
+    children.awaitOutput(agent, "watching");
+
+    agent.destroy();
+
+    assertEndWell(List.of(agent));
+    assertThat(children.outputOf(agent)).contains("closed \"early\"");
+  }
+
+  @Test
   void itAlsoWaitsForAJavaProcessThatThenDies() throws IOException {
     Process agent = startAgent("--drain=5m");
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -137,6 +151,14 @@ class ClientsInPodsTest {
             "violation brief-py-kept-at-exit",
             "violation brief-js-kept",
             "violation brief-js-kept-at-exit"));
+  }
+
+  @Test
+  void withoutAnAgentAChildWaitsToBeWatchedAndAForkServersChildSendsTheRest() throws IOException {
+    assertEndWell(startPods("children", "family", nodes));
+
+    assertThat(openSources()).doesNotContain("family");
+    assertVerdicts("family", List.of("violation family-py-kept"));
   }
 
   @Test
