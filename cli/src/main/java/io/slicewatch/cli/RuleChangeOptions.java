@@ -46,13 +46,14 @@ final class RuleChangeOptions {
             : "The rules are in force" + since + ".");
   }
 
-  private static String consequence(JsonNode rule) {
+  static String consequence(JsonNode rule) {
     String instances =
         switch (rule.path("action").asString()) {
           case "unchanged" -> "It keeps its instances. ";
           case "adjusted" -> "It keeps its instances, which follow the new text at once. ";
           case "changed" ->
-              "Its live instances finish under the old text, or are forgotten when they enter their state again. ";
+              "Its live instances finish under the old text, or may linger and give suspects by it"
+                  + " (see --fresh). ";
           case "removed" -> "It stops, and its instances are forgotten. ";
           default -> "";
         };
