@@ -1,14 +1,18 @@
 package io.slicewatch.cli;
 
 import static io.slicewatch.cli.Processes.eventually;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,14 +73,20 @@ class ClientsInPodsTest {
   }
 
   @Test
-  void anAgentThatIsStoppedWhileItStartsStillDrains() throws IOException {
+  void anAgentThatIsStoppedWhileItStartsStillDrains() throws IOException, InterruptedException {
     // No rule uses this type, so the late event casts no doubt on the other tests' verdicts.
     String job = "import slicewatch; slicewatch.Emitter('early', ['ping']).emit('ping', {})";
     assertEndWell(List.of(startInPod(new ProcessBuilder("python3", "-c", job))));
-    Process agent = startInPod(Processes.command("agent", "--drain=5m"));
-    children.awaitOutput(agent, "watching");
 
-    agent.destroy();
+    Process agent;
+    // An agent cannot finish starting until it gets its share of this lock.
+    try (FileChannel agents = FileChannel.open(spools.resolve("agents"), CREATE, WRITE)) {
+      var _ = agents.lock();
+      agent = startInPod(Processes.command("agent", "--drain=5m"));
+      children.awaitOutput(agent, "watching");
+      agent.destroy();
+      assertThat(agent.waitFor(1, TimeUnit.SECONDS)).as("ended before it drained").isFalse();
+    }
 
     assertEndWell(List.of(agent));
     assertThat(children.outputOf(agent)).contains("closed \"early\"");
