@@ -1,0 +1,115 @@
+# Why a backlog goes slowly with 40,000 sources
+
+Nothing is fixed yet. This is what was measured, what was only read, and what to try next.
+
+## The problem
+
+Four nodes of four cores, offered 2M events/s by 40,000 sources, fall behind. They then accept a fraction of what they can when level, with up to half of their cores idle.
+
+## What the shards wait for
+
+**They wait for the slowest range.** Each lane admits at most 5 s of event time beyond what the slowest range has taken (`lane.Admission`). The other ranges finish that and go idle.
+The busiest copy is inside a turn all the time, yet in most stretches it gets only **0.2 to 0.5 of a core**.
+
+The released window, with the command below, on 14b89d41. Each row is about 11 s, and these are five of thirteen.
+
+| Until | Lanes' lag | Window | Of it, waiting for sources | For the log | For the slowest range | Accepted/s | Busiest copy in turns | Cores of 16 | Shards' | Lanes' |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 32 s | 8 s | 4.4 s | 0.2 s | 0.0 s | 4.3 s | 279,000 | All the time | 13.7 | 7.0 | 2.6 |
+| 64 s | 31 s | 4.9 s | 0.4 s | 0.0 s | 4.6 s | 836,000 | All the time | 13.4 | 7.2 | 3.3 |
+| 96 s | 48 s | 5.0 s | 0.5 s | 0.0 s | 4.5 s | 1,120,000 | All the time | 14.5 | 8.4 | 3.3 |
+| 128 s | 69 s | 5.0 s | 0.2 s | 0.0 s | 4.8 s | 770,000 | All the time | 11.6 | 6.1 | 3.2 |
+| 150 s | 85 s | 4.7 s | 0.1 s | 0.0 s | 4.7 s | 287,000 | All the time | 9.8 | 5.0 | 3.1 |
+
+## Being behind makes more work
+
+Level at 1.2M events/s, shards took about 4 CPU-s per million and lanes 1.8. In the rows above, shards took 7.5 to 25 and lanes 3 to 11.
+
+| Cause | Measured | Only read or guessed |
+|---|---|---|
+| The slowest copy has no priority | It has 0.2 to 0.5 of a core, among 20 to 30 copies | `Workers` gives all copies one low priority, and `Rank` lets none give way once the leader is 5 s late. Waiting for a core was not told apart from collections or the lock `Passes.LARGE_WINDOW`, and CPU was not split by node |
+| Events are applied more often | 5.7 to 6.7 times for each one accepted, over all copies. Nearly level and without races, 3.4 to 4.1 | Rules that have parted do not meet again: `Inbox.advance` gives each cohort one window a turn, and under a backlog the leader never reaches a frontier to wait at. Cohorts were not counted |
+| Clock bounds widen | From earliest to latest, 2 to 3 ms on average at best, 6 to 9 ms in a cold start, and 26 to 94 ms late in three runs. The widest were over 100 ms | Busy lanes answer slowly. Also, a record is sealed when it is sent, and `ClockHistory.thinOut` has by then dropped the readings around an old one |
+| So windows overlap | The search for races is shown 1.1 events for each one applied with narrow bounds, and 2 to 3.3 with wide ones. It takes 14 to 35% of the turns' CPU, without the sorting | A few wide events stretch the surroundings of every window |
+| Lanes cost as much for fewer events | 90,000 to 137,000 frames a second say that their source is out of credit. The ticks alone would be 80,000 | Each rise of credit costs a reply and another frame |
+| Input spills | The fullest copy has 120 to 300 MiB on disk, against 0 to 95 when level | Its cost was not measured |
+
+## Two trials
+
+Each ran alternately with its base, on a virtual machine of 32 cores. **There is one pair for each load, so neither trial is proof.** The figures are mean events accepted a second after the start.
+Runs were cut off after 70 to 150 s, so their verdicts were not checked.
+
+| Offered | Window of 2 to 5 s | Fixed window of 10 s |
+|---|---|---|
+| 2M/s from cold | 641,000 | 1,234,000 |
+| 2.8M/s from cold, for 50 s | 912,000 | 1,606,000 |
+| 1.2M/s, and three times that for 20 s | 1,573,000 | 991,000 |
+
+A larger window may help when ranges take turns at being the slowest. It lost in the warm run, and all that it lets in delays later alerts. It was not kept.
+
+| Offered | With the search for races | Without it, which gives wrong verdicts | CPU-s that the host withheld |
+|---|---|---|---|
+| 2M/s | 361,000 | 1,328,000 | 1,187 and 419, so this pair says little |
+| 2.8M/s | 661,000 | 1,347,000 | 96 and 104 |
+| 2M/s, seed 2 | 1,296,000 | 1,528,000 | 4 and 1 |
+
+Races make it worse, but the cluster falls behind without them too.
+
+## Wrong guesses
+
+| Guess | What was seen |
+|---|---|
+| Credit takes too long to go round a lane's thousands of sources | Sources are mostly 0.1 to 0.5 s behind the credit |
+| `lane.Backlog` shrinks the window to 2 s, and starves the shards | Its mean was never under 3.3 s, and was 5 s in some of the worst stretches |
+| A lane's thread, or its disk, is full | No lane's thread used over 0.8 of a core. With the released window no log was slow |
+| Copies rest, or the scout repeats their work | Neither happened in the last, slowest stretches |
+| Only mass loss does it ([H10](bugs/H10-three-times-capacity.md)) | It is slow in the first seconds of a backlog, and in runs where no emitter warned of drops |
+
+## What to try next
+
+1. Count cohorts. Then make a cohort that leads wait for one that is behind it and has input, unless that one is in a storm.
+2. Let copies that are ahead rest for the one that holds admission, however late the cluster is. First read that thread's `schedstat`, to see that it does wait for a core.
+3. Seal waiting records while their readings are fresh, or thin the readings by their width.
+4. Raise credit less often on a lane with many sources.
+
+## To repeat it
+
+[waits.patch](backlog/waits.patch) applies to 14b89d41. It logs each lane's tick and each copy's turn, and adds a script that sums them up. [phases.patch](backlog/phases.patch) goes on top, and splits a turn's CPU.
+The first trial set both windows in `lane.Backlog` to 10 s, and the second made `Checker.Watched.lookahead` return null.
+
+```sh
+python3 journal/backlog/trace.py 150 --rate 2000000 --sources 40000 --warmup 60 --seconds 70
+```
+
+| Columns | Meaning |
+|---|---|
+| `lag`, `win`, `src`, `log`, `shard`, `kev` | As in the first table, with events in thousands |
+| `lagg`, `tick`, `kheld`, `conn`, `logp` | How far an overdue type is behind, ms between ticks, thousands of held frames and new connections a second, and the percentage of ticks with a slow log |
+| `n`, `busy`, `max`, `scout`, `rest` | Copies. Their time in turns: in all, the most, and with a scout out. The most rest |
+| `feed`, `spill`, `cpu` | The age of the copies' frontier, the most MiB spilled, and cores: in all, and for each kind of thread with its busiest |
+| `all`, `races`, `events`, `timers` | Cores in turns, and in three parts of them |
+| `kapplied`, `shown`, `width`, `max` | Thousands of events applied a second, those shown for each, and their mean and widest bounds in ms |
+
+## Overload with 18 sources did not get worse on idle cores
+
+On a busy machine, commits after 8f41992a checked far less during an overload in four pairs of four: under 300 events/s against 52,547 in one, and 3,886 against 58,485 in another.
+So the two ran alternately on four idle cores:
+
+```sh
+./slicewatch bench --profile overload --rate 20000 --sources 18 --warmup 5 --seconds 75 --overload-factor 50 --overload-seconds 20
+```
+
+| | 8f41992a | 14b89d41 |
+|---|---|---|
+| Checked/s in the overload | Not finished in 115 s; 290,124; 84,720 | 209,283; 218,029; 243,804 |
+| Lag at 80 s | 47, 34 and 39 s | 36 s each time |
+| Servers' CPU-s per million | 8.6, 8.5 | 8.1, 8.3, 8.1 |
+| The load's CPU-s per million | 1.9, 2.2 | 2.5, 2.5, 2.5 |
+| Bytes an instance | 79, 88 | 93, 94, 96 |
+
+No finished run had a false or missing alert.
+
+- **Lost givers of [tags](tags.md) do not seem to make more races.** In the busy pair that was profiled, `Races.prepare` had 56% of the nodes' samples on 8f41992a, and 31% on 14b89d41.
+- **The figure has a cliff.** It counts events up to the judged time, so it is near zero if one range stands at the overload's start. That pair accepted 10.5M and 10.3M events, and was 42 and 40 s behind at the end.
+- **The load costs about a fifth more.** `RecentTags.remember` has 14% of its samples. In that pair it fell 5.1 s behind its plan, against 0.3 s. That may be why busy cores differ, but it is not proved.
+- **Not tested:** whether it matters that a rule in a storm now holds back no lane until it is 30 s behind. The bytes an instance are unexplained too: the busy pair had 92 before and 77 after.
