@@ -10,7 +10,9 @@ import java.util.List;
  * lines with each later version of its rule, so together they grow with the square of the edits.
  */
 final class ReplacedVersions {
-  /** A node's memory for each pair of a replaced version that runs and a further edit of its rule. */
+  /**
+   * A node's memory for each pair of a replaced version that runs and a further edit of its rule.
+   */
   private static final long BYTES_PER_PAIR = 1 << 20;
 
   private static final long LEAST_PAIRS = 512;

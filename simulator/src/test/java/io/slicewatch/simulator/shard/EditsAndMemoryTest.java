@@ -68,7 +68,10 @@ class EditsAndMemoryTest {
       rig.run(1);
     }
 
-    assertThat(applyDeadline(fitting)).isInstanceOf(Reply.Refused.class).asString().contains("replaced versions");
+    assertThat(applyDeadline(fitting))
+        .isInstanceOf(Reply.Refused.class)
+        .asString()
+        .contains("replaced versions");
 
     for (int number = 0; number < fitting; number++) {
       shop.emit("pay", Map.of("id", "open-" + number));
@@ -98,11 +101,14 @@ class EditsAndMemoryTest {
   private Message apply(String body, boolean fresh) {
     String rule = "rule r%d per id { " + body + " }\n";
     String text = IntStream.range(0, RULES).mapToObj(rule::formatted).collect(joining());
-    return rig.operator.await(new Request.ApplyRules(Map.of("edited", text), fresh, false)).orElseThrow();
+    return rig.operator
+        .await(new Request.ApplyRules(Map.of("edited", text), fresh, false))
+        .orElseThrow();
   }
 
   private void edit(int number) {
-    assertThat(apply("expect e at most 5 times in any " + (1000 + number) + "ms", false)).isInstanceOf(Reply.Applied.class);
+    assertThat(apply("expect e at most 5 times in any " + (1000 + number) + "ms", false))
+        .isInstanceOf(Reply.Applied.class);
     rig.play(20, 1, i -> shop.emit("e", Map.of("id", number + "-" + i / 2)));
     NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
     programs.add(
