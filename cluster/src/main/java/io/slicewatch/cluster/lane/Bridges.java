@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,24 @@ final class Bridges {
     }
   }
 
+  /**
+   * Call this when a source is new. If its rules are held up, it may be the next start of a bridge
+   * that keeps dying without a pause. It then ends no source, but may inherit a silence.
+   */
+  void started(Source source) {
+    LaneState state = draft.state();
+    String name = source.info.name();
+    if (source.info.ownTimes()
+        && paused(name) == null
+        && state.floorNs(source) < state.frontier().commonNs()) {
+      state.sources().stream()
+          .filter(other -> other.holdsFrontier && !other.equals(source))
+          .filter(other -> other.info.name().equals(name))
+          .max(Comparator.comparingLong(other -> other.firstSeenNs))
+          .ifPresent(previous -> passOnSilence(previous, source));
+    }
+  }
+
   private void handOver(Source predecessor, Source successor) {
     endPause(predecessor);
     // The numbers of a source that posts are kept, so that a late retry is still known as one.
@@ -94,6 +114,10 @@ final class Bridges {
     if (predecessor.promiseNs <= predecessor.inheritedPromiseNs
         && successor.promiseNs <= successor.inheritedPromiseNs) {
       successor.heardAtNs = predecessor.inheritedAtNs;
+      // A source that has sent no record has the time of its hello for its last.
+      long relayedNs = Math.min(predecessor.lastNs, predecessor.promiseNs + 1 + Protocol.MAX_ERROR_NS);
+      successor.repeatsUntilNs =
+          Math.max(predecessor.repeatsUntilNs, Math.max(predecessor.promiseNs, relayedNs));
     }
     successor.inheritedAtNs = successor.heardAtNs;
   }

@@ -108,6 +108,9 @@ final class PostedSources {
       source.promiseNs = draft.state().floorNs(source);
     }
     if (post.relay() == null) {
+      if (isNew) {
+        bridges.started(source);
+      }
       bridges.succeed(source);
     }
     watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);

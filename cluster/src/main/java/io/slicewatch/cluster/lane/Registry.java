@@ -84,6 +84,9 @@ final class Registry {
     if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
       bridges.awaitOnAll(source);
     }
+    if (known == null && source.kind.isBridge()) {
+      bridges.started(source);
+    }
     succeedIfBridge(source);
     source.unstatedErrorNs = hello.unstatedErrorNs();
     if (!hello.v2() || hello.source().ownTimes()) {

@@ -68,11 +68,14 @@ final class Source {
   /** What its emitter's last hello said. */
   SourceKind kind = SourceKind.PLAIN;
 
-  /** If it succeeded a paused bridge, the promise that it must better to have got any further. */
+  /** If it followed another bridge, the promise that it must better to have got any further. */
   long inheritedPromiseNs = Long.MIN_VALUE;
 
   /** When the first successor that has got no further was heard, as {@link #heardAtNs} counts. */
   long inheritedAtNs;
+
+  /** If it inherited a silence: its events and promises up to this time only repeat earlier ones. */
+  long repeatsUntilNs = Long.MIN_VALUE;
 
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */
   long activeAtNs = Long.MIN_VALUE / 2;

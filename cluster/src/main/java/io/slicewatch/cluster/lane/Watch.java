@@ -119,9 +119,9 @@ final class Watch {
     gaps.noteReturn(source);
   }
 
-  /** The source has sent new records, which is a sign of life unless all of them were refused. */
+  /** The source has sent new records, which is a sign of life unless all were refused or repeats. */
   void sent(Source source, boolean allRefused) {
-    reached(source, allRefused ? 0 : Long.MAX_VALUE);
+    reached(source, allRefused || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }
 
   /**
@@ -141,6 +141,9 @@ final class Watch {
     long behindNs = mayBeBehind ? state.floorNs(source) - source.usualLagNs - timeNs : 0;
     boolean wasQuiet = listenedNs - source.activeAtNs > lastSourceWaitNs;
     source.activeAtNs = listenedNs;
+    if (timeNs <= source.repeatsUntilNs) {
+      return;
+    }
     if (behindNs <= 0 || (!source.holdsFrontier && (wasQuiet || behindNs < lastSourceWaitNs))) {
       heard(source);
     }

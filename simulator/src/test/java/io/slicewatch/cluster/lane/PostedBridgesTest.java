@@ -92,6 +92,36 @@ class PostedBridgesTest {
     assertThat(rig.transcript).containsExactly("Opened", "Ended");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void relayingTheSameEventAtEachStartIsNotGettingOn(boolean pauses) {
+    long stuckNs = rig.nowNs();
+    for (int start = 0; start < 50; start++) {
+      Bridge restarted = new Bridge(10 + start);
+      restarted.ship("again", stuckNs + 200 * MS, Bridge.times(stuckNs, pauses));
+      rig.run(2800);
+      assertThat(lagMs()).isLessThan(40_000);
+    }
+    assertThat(rig.transcript).contains("Opened");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBridgeThatGetsOnAfterManyRestartsIsWaitedForAfresh(boolean pauses) {
+    long stuckNs = rig.nowNs();
+    for (int start = 0; start < 9; start++) {
+      new Bridge(10 + start).ship("again", stuckNs + 200 * MS, Bridge.times(stuckNs, pauses));
+      rig.run(2800);
+    }
+    second.ship("next", stuckNs + 201 * MS, Bridge.times(stuckNs, false));
+    rig.run(25_000);
+    second.ship("backlog", stuckNs + 1000 * MS);
+    second.keepUp(3000, 0);
+
+    assertThat(rig.transcript).containsSubsequence("next", "backlog");
+    assertThat(rig.notices).hasSize(pauses ? 0 : 9);
+  }
+
   @Test
   void aPausedBridgeCanBeRetired() {
     first.promise(rig.nowNs());
@@ -189,8 +219,12 @@ class PostedBridgesTest {
     }
 
     void ship(String key, long timeNs) {
+      ship(key, timeNs, times(timeNs, false));
+    }
+
+    void ship(String key, long timeNs, Post.OwnTimes times) {
       Posted event = new Posted(RULES).line("bridge", "ship", key, timeNs, Post.ABSENT, false);
-      rig.post(event.as(Post.Numbering.CLIENT, incarnation, sequence++, times(timeNs, false)));
+      rig.post(event.as(Post.Numbering.CLIENT, incarnation, sequence++, times));
       rig.run(200);
     }
 
