@@ -106,6 +106,7 @@ final class Timeline {
       if (older != null) {
         closed.set(i, merge(older, entry));
         closed.remove(older);
+        closed.sort(Entry.BY_END);
         return;
       }
     }
