@@ -5,6 +5,7 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,9 @@ public final class EmitterClient implements Client {
             newcomer ? 0 : application.nextTimeNs(),
             tag);
     history.add(emission);
+    if (!newcomer && tag.timeNs() > application.clusterTimeNs() + Protocol.MAX_AHEAD_NS) {
+      history.noteTagAhead(emission);
+    }
     last = emission;
     int droppedBefore = application.dropped();
     if (dropsDue > 0) {

@@ -40,6 +40,7 @@ public final class History {
   private long guessedAtNs;
   private long guessNs;
   private long regainedAtNs;
+  private final BitSet tagsAhead = new BitSet();
   private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
@@ -65,6 +66,27 @@ public final class History {
         && emission.happenedNs() <= regainedAtNs
         && Math.max(emission.readingNs(), emission.tag().timeNs()) - clusterNs
             > Protocol.MAX_AHEAD_NS;
+  }
+
+  /**
+   * When an event happened by a guess that is behind, or null unless it was dated so. A newcomer
+   * counts back from the guess, and an own time that is too far ahead of it counts as its arrival.
+   */
+  public @Nullable Long timeByGuessNs(Emission emission) {
+    long contactNs = firstContactNs(emission.client());
+    boolean isDatedSo = emission.happenedNs() < guessedAtNs
+        ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
+        : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
+    return isDatedSo ? guessNs + emission.happenedNs() - guessedAtNs : null;
+  }
+
+  /** Whether its tag was too far ahead of its emitter's clock to be adopted. */
+  public boolean hadTagAhead(Emission emission) {
+    return tagsAhead.get(emission.serial());
+  }
+
+  void noteTagAhead(Emission emission) {
+    tagsAhead.set(emission.serial());
   }
 
   /** At this true time, the cluster has guessed a time that is over a second behind. */

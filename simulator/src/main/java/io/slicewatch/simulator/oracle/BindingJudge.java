@@ -43,7 +43,8 @@ final class BindingJudge {
   private final List<Verdict> violations;
   private final long lossNs;
 
-  /** In the cluster's time. */
+  // In the cluster's time.
+  private final long lossByGuessNs;
   private final long touchedFromNs;
 
   private long failures;
@@ -68,7 +69,8 @@ final class BindingJudge {
             .sorted(Comparator.comparingLong(Verdict::timeNs))
             .toList();
     this.lossNs = slice.firstLossNs();
-    this.touchedFromNs = noLaterThan(Math.min(lossNs, gaps.anyFromNs()));
+    this.lossByGuessNs = scale.firstLossByGuessNs(slice.events());
+    this.touchedFromNs = noLaterThanLossOr(gaps.anyFromNs());
   }
 
   Tally tally() {
@@ -96,7 +98,7 @@ final class BindingJudge {
   }
 
   private void checkAgainstAccepted(List<Finding> expected) {
-    long completeUntilNs = noLaterThan(lossNs);
+    long completeUntilNs = Math.min(noLaterThanLossOr(Long.MAX_VALUE), slice.firstStampAfterLossNs());
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;
@@ -155,7 +157,7 @@ final class BindingJudge {
       Invariant.NO_NEEDLESS_DOUBT.require(
           verdict.withdraws() == null
               || (verdict.timeNs()
-                      >= noLaterThan(Math.min(Math.min(lossNs, lateNs), gaps.toldLateFromNs()))
+                      >= noLaterThanLossOr(Math.min(lateNs, gaps.toldLateFromNs()))
                   && verdicts.stream()
                       .anyMatch(
                           other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
@@ -238,9 +240,10 @@ final class BindingJudge {
     return slice.around(stepNs, scale::toClusterTime);
   }
 
-  /** A time of the cluster's that is no later than any step from a true time on. */
-  private long noLaterThan(long trueNs) {
-    return trueNs == Long.MAX_VALUE ? trueNs : around(trueNs).fromNs();
+  /** A time of the cluster's that is no later than the first loss, nor any step from a true time on. */
+  private long noLaterThanLossOr(long trueNs) {
+    long firstNs = Math.min(lossNs, trueNs);
+    return firstNs == Long.MAX_VALUE ? firstNs : Math.min(around(firstNs).fromNs(), lossByGuessNs);
   }
 
   private static <T> boolean remove(List<T> items, Predicate<T> chosen) {

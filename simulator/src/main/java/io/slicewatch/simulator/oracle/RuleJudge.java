@@ -213,11 +213,21 @@ final class RuleJudge {
       long toNs = scale.toClusterTime(event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
-              || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs),
+              || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)
+              || reported.stream().anyMatch(gap -> holdsByGuess(gap, event.emission())),
           () ->
               "%s reported no gap for %s, only %s"
                   .formatted(history.versions().getFirst().rule.name(), event, reported));
     }
+  }
+
+  /** The scale knows nothing of times in an outage that ended with a guess. */
+  private boolean holdsByGuess(Verdict.Gap gap, Emission emission) {
+    Long datedNs = tenant.history().timeByGuessNs(emission);
+    return datedNs != null
+        && gap.source().equals(emission.client())
+        && gap.fromNs() <= datedNs + COVER_NS
+        && gap.untilNs() >= datedNs - COVER_NS;
   }
 
   private static boolean reads(Version version, TrueEvent event) {

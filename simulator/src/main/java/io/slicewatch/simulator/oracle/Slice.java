@@ -2,7 +2,9 @@ package io.slicewatch.simulator.oracle;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -39,6 +41,24 @@ final class Slice {
     return events.stream()
         .filter(event -> !event.isAccepted())
         .mapToLong(TrueEvent::earliestNs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The earliest stamp of an event that its source sent after a lost one. That loss is before it in
+   * the cluster's time too, however far behind the source's clock was.
+   */
+  long firstStampAfterLossNs() {
+    Map<String, Integer> firstLost = new HashMap<>();
+    events.stream()
+        .filter(event -> !event.isAccepted())
+        .map(TrueEvent::emission)
+        .forEach(lost -> firstLost.merge(lost.source(), lost.serial(), Math::min));
+    return events.stream()
+        .filter(TrueEvent::isAccepted)
+        .filter(event -> event.emission().serial() > firstLost.getOrDefault(event.emission().source(), Integer.MAX_VALUE))
+        .mapToLong(TrueEvent::stampNs)
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -12,10 +12,12 @@ import java.util.TreeMap;
  * here: they decide only where a gap begins and where the judged time ends.
  */
 final class TimeScale {
+  private final History history;
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
 
   TimeScale(List<TrueEvent> trace, History history) {
+    this.history = history;
     for (TrueEvent event : trace) {
       long earlyNs = event.timeNs() - event.earliestNs();
       if (event.isAccepted()
@@ -31,6 +33,18 @@ final class TimeScale {
     return trueNs == Long.MIN_VALUE || trueNs == Long.MAX_VALUE
         ? trueNs
         : trueNs + nearest(aheadByTruth, trueNs);
+  }
+
+  /** The earliest cluster time of a lost event that was dated by a guess of the time. */
+  long firstLossByGuessNs(List<TrueEvent> events) {
+    long firstNs = Long.MAX_VALUE;
+    for (TrueEvent event : events) {
+      Long datedNs = event.isAccepted() ? null : history.timeByGuessNs(event.emission());
+      if (datedNs != null) {
+        firstNs = Math.min(firstNs, datedNs - (event.timeNs() - event.earliestNs()));
+      }
+    }
+    return firstNs;
   }
 
   long toTrueTime(long clusterNs) {
