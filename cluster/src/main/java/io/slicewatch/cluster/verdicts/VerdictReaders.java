@@ -8,6 +8,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +41,8 @@ final class VerdictReaders {
     }
   }
 
+  private record Queued(Address caller, Read read) {}
+
   private final Context context;
   private final Log log;
 
@@ -49,8 +52,11 @@ final class VerdictReaders {
   private final Runs runs;
   private final StoredBatches stored;
 
-  /** Beyond this, a read from the disk is not answered, and its sender asks again. */
+  /** Beyond this, a read from the disk waits for its turn. */
   private final long maxReadingBytes;
+
+  /** If {@link #MAX_WAITING} are here, a read is not answered, and its sender asks again. */
+  private final LinkedHashSet<Queued> queued = new LinkedHashSet<>();
 
   private long readingBytes;
 
@@ -80,8 +86,10 @@ final class VerdictReaders {
     } else if (offset >= runs.wholeFrom() && recent.reachBackTo(offset)) {
       NavigableMap<Long, byte[]> page = recent.page(offset, maxBytes);
       answer(reader, page, recent.nextAfter(page, log.committedEnd()));
-    } else {
+    } else if (readingBytes <= maxReadingBytes) {
       readStored(reader);
+    } else if (queued.size() < MAX_WAITING) {
+      queued.add(new Queued(caller, read));
     }
   }
 
@@ -108,6 +116,7 @@ final class VerdictReaders {
 
   void close() {
     waiting.values().forEach(Context.Timer::cancel);
+    queued.clear();
   }
 
   private void await(Reader reader, long waitNs) {
@@ -131,18 +140,30 @@ final class VerdictReaders {
   }
 
   private void readStored(Reader reader) {
-    if (readingBytes <= maxReadingBytes) {
-      Bundles.Place bundle = runs.bundles().from(reader.offset());
-      long bytes = bundle == null ? reader.maxBytes() : bundle.span().bytes();
-      readingBytes += bytes;
-      stored.read(
-          reader.offset(),
-          reader.maxBytes(),
-          found -> {
-            readingBytes -= bytes;
-            answer(reader, found.batches(), found.next());
-          },
-          () -> readingBytes -= bytes);
+    Bundles.Place bundle = runs.bundles().from(reader.offset());
+    long bytes = bundle == null ? reader.maxBytes() : bundle.span().bytes();
+    readingBytes += bytes;
+    stored.read(
+        reader.offset(),
+        reader.maxBytes(),
+        found -> {
+          finishReading(bytes);
+          answer(reader, found.batches(), found.next());
+        },
+        () -> finishReading(bytes));
+  }
+
+  private void finishReading(long bytes) {
+    readingBytes -= bytes;
+    if (!queued.isEmpty()) {
+      context.schedule(0, this::readQueued);
+    }
+  }
+
+  private void readQueued() {
+    while (!queued.isEmpty() && readingBytes <= maxReadingBytes) {
+      Queued next = queued.removeFirst();
+      read(next.caller(), next.read());
     }
   }
 

@@ -344,6 +344,22 @@ class VerdictLogTest {
   }
 
   @Test
+  void moreReadsFromTheDiskThanFitInMemoryAreAllAnswered() {
+    publish(shard, "r", 0, 10);
+    awaitPublished();
+    rig.primary().losePower();
+    rig.run(2_000);
+    assertThat(list()).hasSize(10);
+
+    for (int reader = 0; reader < 40; reader++) {
+      caller.send(rig.chain().primary(), Read.inOrder(0, (4 << 20) - reader, 0));
+    }
+    rig.run(1_000);
+
+    assertThat(replies).hasSize(40).allMatch(page -> idsIn((Page) page).size() == 10);
+  }
+
+  @Test
   void smallValuesSurviveFailoverAndLargeOnesAreRefused() {
     ask(new Put("cursor", new byte[] {4, 2}), Value.class);
     ask(new Put("gone", new byte[] {1}), Value.class);
