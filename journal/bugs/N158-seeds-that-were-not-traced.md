@@ -32,12 +32,11 @@ The numbers of the other three were not kept, but a search with only such faults
 Seed 94000584 had a needless suspect. The gap for a guess began 17 s too early, at a frontier that outages had held back, since only the first lane's own node was asked when the time was last sure, and it no longer knew.
 The leader now states that with its guess, and every node keeps it (`Guess`). `GuessedTimeTest.alsoIfOnlyOtherNodesThanTheFirstLanesKnowWhenTheTimeWasLastSure` shows it.
 
-Seed 96001353 leaves a suspect where every order of a race fails, under the gap of a silent source whose later events were refused. It was not traced, and is in `seeds.csv`.
+Seed 96001353 leaves a suspect where every order of a race fails, under the gap of a silent source whose later events were refused. It is [N744](N744-late-event-cancels-an-earlier-violation.md).
 
 Of 10,000 new seeds from 97000000, 9,983 passed. Nine failures were V23, one was V5 and one N415. Six were not traced: four leave a suspect where every order of a race fails, one withdraws a true violation after a `clock` gap,
 and in one the oracle finds no gap for a newcomer's refused event, after a guess of the time that was far behind. One of each kind is in `seeds.csv`.
 
-Seed 97001834, the withdrawal, was traced part of the way. After many outages with jumps of every wall clock, a source sent events whose bounds reached back 46 s, to before the cluster began.
-`Intake.logUnsure` starts such a `clock` gap at the bound, and does not stop at the source's last promise. The withdrawal is right for that gap, so the fault, if any, is the gap's width. Whether the promise can be trusted there was not settled.
+The withdrawal is [N743](N743-clock-gap-after-a-guess.md), and the missing gap was a fault of the check: [N742](N742-check-misplaces-refused-events.md).
 
 Of 3,000 new seeds from 120000000, 2,998 passed. 120000982 had a guess of the time that no fault explains, and 120002073 left a suspect where every order of a race fails. Neither was traced.

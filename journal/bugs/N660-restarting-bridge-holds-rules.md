@@ -19,4 +19,4 @@ starts at its predecessor's promise, so that repeating it is no sign of life.
 
 **Test.** `PostedBridgesTest.aBridgeThatKeepsRestartingWithoutGettingOnCountsAsSilent`.
 
-**Cost.** It is not logged, so a failover gives one more wait. A bridge that has events accepted at each start is alive, like any source that sends some.
+**Cost.** It is not logged, so a failover gives one more wait. A bridge that repeats an event at each start is [N667](N667-bridge-repeats-an-event.md).

@@ -1,0 +1,24 @@
+# N667: a bridge that relayed the same event at each start held its rules for ever
+
+State: fixed
+
+**Found by** a model that tested the fix of N660 on real processes.
+
+**How it showed.** Each start relayed the one event since its checkpoint, made the same promise, and paused. With a source wait of 5 s, there was no gap and no verdict after 39 s.
+A test then showed the same of a posting bridge that dies without a pause.
+
+**Cause.** Any accepted record was a sign of life, which undid the inherited silence. Without a pause nothing was inherited: each start had a whole wait, and the waits overlapped.
+
+**Fix.** With the silence, a source inherits the latest time that its predecessors relayed or promised. Nothing up to that time is a sign of life. While its rules are held up,
+a new source with its own times also inherits from the newest awaited source of its name, but does not end it (`Bridges.started`).
+
+| Weighed | Why not |
+|---|---|
+| Count no source's records unless their time rises | A long backlog with one time, or a relayed log that is out of order, would become a gap |
+| Inherit from any source with the same types | An unrelated source would get less than the source wait |
+
+**Test.** `PostedBridgesTest.relayingTheSameEventAtEachStartIsNotGettingOn` failed without the fix, with and without pauses. `aBridgeThatGetsOnAfterManyRestartsIsWaitedForAfresh` shows that one new event earns a whole wait.
+
+**Cost.** Two comparisons for a frame, and one pass over the lane's sources for each new bridge whose rules are held up.
+
+**Left.** From reading the code, two senders can still hold their rules for as long as they go on. One takes a new name at each start. The other never restarts, and keeps sending events with one and the same time.
