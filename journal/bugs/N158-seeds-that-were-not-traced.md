@@ -40,3 +40,4 @@ and in one the oracle finds no gap for a newcomer's refused event, after a guess
 The withdrawal is [N743](N743-clock-gap-after-a-guess.md), and the missing gap was a fault of the check: [N742](N742-check-misplaces-refused-events.md).
 
 Of 3,000 new seeds from 120000000, 2,998 passed. 120000982 had a guess of the time that no fault explains, and 120002073 left a suspect where every order of a race fails. Neither was traced.
+Seed 122000925, among 1,200 more, left such a suspect too. All three are in `seeds.csv`.
