@@ -115,7 +115,8 @@ final class Bridges {
         && successor.promiseNs <= successor.inheritedPromiseNs) {
       successor.heardAtNs = predecessor.inheritedAtNs;
       // A source that has sent no record has the time of its hello for its last.
-      long relayedNs = Math.min(predecessor.lastNs, predecessor.promiseNs + 1 + Protocol.MAX_ERROR_NS);
+      long relayedNs =
+          Math.min(predecessor.lastNs, predecessor.promiseNs + 1 + Protocol.MAX_ERROR_NS);
       successor.repeatsUntilNs =
           Math.max(predecessor.repeatsUntilNs, Math.max(predecessor.promiseNs, relayedNs));
     }

@@ -74,7 +74,9 @@ final class Source {
   /** When the first successor that has got no further was heard, as {@link #heardAtNs} counts. */
   long inheritedAtNs;
 
-  /** If it inherited a silence: its events and promises up to this time only repeat earlier ones. */
+  /**
+   * If it inherited a silence: its events and promises up to this time only repeat earlier ones.
+   */
   long repeatsUntilNs = Long.MIN_VALUE;
 
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */

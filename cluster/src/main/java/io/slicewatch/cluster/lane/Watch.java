@@ -119,7 +119,9 @@ final class Watch {
     gaps.noteReturn(source);
   }
 
-  /** The source has sent new records, which is a sign of life unless all were refused or repeats. */
+  /**
+   * The source has sent new records, which is a sign of life unless all were refused or repeats.
+   */
   void sent(Source source, boolean allRefused) {
     reached(source, allRefused || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }

@@ -11,7 +11,8 @@ class TimelineTest {
   void mergedGapsAreBlamedInTheSameOrderByACopyThatAddsThemAgain() {
     Timeline original = new Timeline();
     for (long id = 1; id <= 40; id++) {
-      original.add(new Stretch(10, new Gap(id, "http", List.of("ship"), 10, Gap.Reason.DELAYED), 20), 1);
+      original.add(
+          new Stretch(10, new Gap(id, "http", List.of("ship"), 10, Gap.Reason.DELAYED), 20), 1);
       Timeline restored = new Timeline();
       blamed(original).forEach(stretch -> restored.add(stretch, 1));
 

@@ -74,9 +74,10 @@ public final class History {
    */
   public @Nullable Long timeByGuessNs(Emission emission) {
     long contactNs = firstContactNs(emission.client());
-    boolean isDatedSo = emission.happenedNs() < guessedAtNs
-        ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
-        : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
+    boolean isDatedSo =
+        emission.happenedNs() < guessedAtNs
+            ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
+            : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
     return isDatedSo ? guessNs + emission.happenedNs() - guessedAtNs : null;
   }
 

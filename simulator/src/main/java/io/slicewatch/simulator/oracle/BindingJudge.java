@@ -98,7 +98,8 @@ final class BindingJudge {
   }
 
   private void checkAgainstAccepted(List<Finding> expected) {
-    long completeUntilNs = Math.min(noLaterThanLossOr(Long.MAX_VALUE), slice.firstStampAfterLossNs());
+    long completeUntilNs =
+        Math.min(noLaterThanLossOr(Long.MAX_VALUE), slice.firstStampAfterLossNs());
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;
@@ -156,8 +157,7 @@ final class BindingJudge {
     for (Verdict verdict : verdicts) {
       Invariant.NO_NEEDLESS_DOUBT.require(
           verdict.withdraws() == null
-              || (verdict.timeNs()
-                      >= noLaterThanLossOr(Math.min(lateNs, gaps.toldLateFromNs()))
+              || (verdict.timeNs() >= noLaterThanLossOr(Math.min(lateNs, gaps.toldLateFromNs()))
                   && verdicts.stream()
                       .anyMatch(
                           other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
@@ -240,7 +240,9 @@ final class BindingJudge {
     return slice.around(stepNs, scale::toClusterTime);
   }
 
-  /** A time of the cluster's that is no later than the first loss, nor any step from a true time on. */
+  /**
+   * A time of the cluster's that is no later than the first loss, nor any step from a true time on.
+   */
   private long noLaterThanLossOr(long trueNs) {
     long firstNs = Math.min(lossNs, trueNs);
     return firstNs == Long.MAX_VALUE ? firstNs : Math.min(around(firstNs).fromNs(), lossByGuessNs);

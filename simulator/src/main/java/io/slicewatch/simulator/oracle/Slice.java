@@ -57,7 +57,9 @@ final class Slice {
         .forEach(lost -> firstLost.merge(lost.source(), lost.serial(), Math::min));
     return events.stream()
         .filter(TrueEvent::isAccepted)
-        .filter(event -> event.emission().serial() > firstLost.getOrDefault(event.emission().source(), Integer.MAX_VALUE))
+        .filter(event ->
+            event.emission().serial()
+                > firstLost.getOrDefault(event.emission().source(), Integer.MAX_VALUE))
         .mapToLong(TrueEvent::stampNs)
         .min()
         .orElse(Long.MAX_VALUE);
