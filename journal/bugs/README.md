@@ -128,7 +128,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [W18](W18-misread-feeds.md) | fixed | a CloudEvent's source was taken for one emitter, and a newest-first file had its ties backwards |
 | [W19](W19-clock-behind-holds-rules.md) | fixed | a client whose clock was an hour behind held up every deadline |
 | [W20](W20-no-agent.md) | fixed | with no agent, `emit` said true for ever, and a clean trace was a violation |
-| [W21](W21-certain-violations-under-a-gap.md) | fixed | under a gap, certain violations of "never both" were only suspects |
+| [W21](W21-certain-violations-under-a-gap.md) | partly fixed | under a gap, certain violations of "never both" were only suspects |
 | [W22](W22-late-failures-reach-nobody.md) | fixed | a late event that broke a rule reached no destination |
 | [W23](W23-races-that-meet-other-doubt.md) | partly fixed | false violations where a race met a drop, an overflow or a stored time |
 | [W24](W24-a-time-passed-for-a-proof.md) | fixed | a tag that was only a time passed for a proof |
@@ -341,7 +341,8 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |
 | [N490](N490-time-comes-back-10-ms-behind.md) | partly fixed | cluster time once came back 10 ms behind after an outage |
 | [N520](N520-scout-and-a-second-lost-host.md) | open | the scout reports a violation that the engine calls a suspect, under a silent gap |
-| [N620](N620-check-misplaces-a-suspended-drop.md) | open | the simulator's check misplaces an event that a suspended source lost |
+| [N600](N600-a-review-fired-a-hidden-timer.md) | fixed | a case's review fired a hidden timer that an event could have overtaken |
+| [N620](N620-check-misplaces-a-suspended-drop.md) | fixed | the simulator's check misplaces an event that a suspended source lost |
 | [N640](N640-repeating-timer-after-an-edit.md) | open | after an edit, a timer that fails again and again is reported only once more |
 | [N660](N660-restarting-bridge-holds-rules.md) | fixed | a bridge that kept restarting held its rules for ever, with no gap |
 | [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
@@ -350,8 +351,20 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
+| [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
+| [N680](N680-children-without-an-agent.md) | partly fixed | with `cluster`, a child process lost its events, and the loss was no gap |
+| [N681](N681-edit-leaves-a-storm-running.md) | partly fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
+| [N682](N682-agent-stopped-while-it-starts.md) | fixed | an agent that got SIGTERM while it started sent nothing |
+| [N683](N683-late-end-puts-off-a-timeout.md) | open | a late B withdraws a timeout that it had only put off |
 | [N684](N684-cut-off-node-restarts.md) | open | a node without a lease that restarts while it is cut off forgets the posts that it turned away |
 | [N685](N685-report-after-a-dismissal.md) | fixed | after a dismissal, a returning node's report of posts that it had turned away withdrew nothing |
 | [N700](N700-restart-forgotten-while-rules-wait.md) | fixed | the restart of a lease's holder made no gap if rules then stood still |
 | [N701](N701-every-stored-time-was-noted.md) | fixed | a rule with `since` kept an entry for every key that had ended |
 | [N702](N702-stored-error-by-the-stretch.md) | fixed | an exact event's verdict depended on where a stretch ended |
+| [N740](N740-merged-gaps-in-two-orders.md) | fixed | two copies listed a suspect's gaps in different orders |
+| [N741](N741-unanswered-reads-delay-withdrawals.md) | fixed | unanswered reads of the verdict log delayed withdrawals |
+| [N742](N742-check-misplaces-refused-events.md) | fixed | the simulator's check misplaced refused events |
+| [N743](N743-clock-gap-after-a-guess.md) | open | after a guess of the time that is far behind, a clock gap withdraws true violations |
+| [N744](N744-late-event-cancels-an-earlier-violation.md) | open | a late event cancels a held-back violation that was a second before it |
+| [N745](N745-a-stale-clock-refuses-a-tag.md) | open | a suspended source refuses a good tag, and its later drops are placed too early |
+| [N760](N760-replaced-versions-fill-the-heap.md) | fixed | edits still ran a node out of heap while replaced versions could not retire |

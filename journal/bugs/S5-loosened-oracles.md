@@ -53,3 +53,17 @@ Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N1
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
 - `faultcheck` fails a run in which its cramped source drops over 1,000 events in a second, as after a long outage. That is a lawful mass loss, but the check expects each drop to keep its keys. It has happened with 1,107 and 1,035 drops, and it failed `LocalFaultsTest` on two cores that others used too, where recovery was slow.
+
+## On a starved machine
+
+With a load average near 180 on 32 cores, `ConsoleTest` and one case of `RefusedPostsTest` failed with more doubt than they expect. Both posted without times to a cold node, and a slow answer is a lawful gap
+for all keys. That cause is inferred. The first now posts with `on_arrival`. The second still depends on a prompt answer.
+
+`faultcheck/run local --seed 1 --seconds 180 --partitions --rate 2000 --sources 8` was run four times on four cores, after the fixes that followed 8f41992a:
+
+| Build | Cores | Outcome |
+|---|---|---|
+| 6593cdc6 | Busy | Failed. It found a leak in the fix of [W1](W1-bystanders-of-a-failover.md), and [N490](N490-time-comes-back-10-ms-behind.md) |
+| With both fixed | Shared with about ten other clusters | Failed ten promises, with no false alert. The cluster ended 170 s behind, after a mass loss. The failures that were read follow from those two, and the rest were not traced |
+| The same, a few fixes later | Shared for the first two minutes | Passed, though its first fault held events for 29 s |
+| 8f41992a | Its own | Failed three promises. The cases that were read were suspects just after an edit, and a refusal with no reason |

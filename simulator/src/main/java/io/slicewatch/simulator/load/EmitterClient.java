@@ -4,7 +4,6 @@ import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,9 +92,6 @@ public final class EmitterClient implements Client {
             newcomer ? 0 : application.nextTimeNs(),
             tag);
     history.add(emission);
-    if (!newcomer && tag.timeNs() > application.clusterTimeNs() + Protocol.MAX_AHEAD_NS) {
-      history.noteTagAhead(emission);
-    }
     last = emission;
     int droppedBefore = application.dropped();
     if (dropsDue > 0) {

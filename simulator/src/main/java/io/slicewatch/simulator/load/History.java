@@ -40,7 +40,6 @@ public final class History {
   private long guessedAtNs;
   private long guessNs;
   private long regainedAtNs;
-  private final BitSet tagsAhead = new BitSet();
   private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
@@ -79,15 +78,6 @@ public final class History {
             ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
             : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
     return isDatedSo ? guessNs + emission.happenedNs() - guessedAtNs : null;
-  }
-
-  /** Whether its tag was too far ahead of its emitter's clock to be adopted. */
-  public boolean hadTagAhead(Emission emission) {
-    return tagsAhead.get(emission.serial());
-  }
-
-  void noteTagAhead(Emission emission) {
-    tagsAhead.set(emission.serial());
   }
 
   /** At this true time, the cluster has guessed a time that is over a second behind. */

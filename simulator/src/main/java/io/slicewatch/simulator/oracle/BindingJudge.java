@@ -98,12 +98,16 @@ final class BindingJudge {
   }
 
   private void checkAgainstAccepted(List<Finding> expected) {
-    long completeUntilNs =
-        Math.min(noLaterThanLossOr(Long.MAX_VALUE), slice.firstStampAfterLossNs());
+    long completeUntilNs = lossNs == Long.MAX_VALUE ? lossNs : around(lossNs).fromNs();
+    long sameWordsUntilNs = slice.firstStampAfterLossNs();
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;
-      boolean found = remove(left, verdict -> reports(verdict, finding));
+      // After a loss the step must still be reported, but its true message may be another.
+      boolean found =
+          remove(left, verdict -> reports(verdict, finding))
+              || (finding.timeNs() >= sameWordsUntilNs
+                  && remove(left, verdict -> reportsStep(verdict, finding)));
       (touched ? Invariant.NO_SILENT_MISS : Invariant.TRACE_ORDER)
           .require(
               found || finding.timeNs() >= completeUntilNs,
@@ -219,12 +223,16 @@ final class BindingJudge {
   }
 
   private static boolean reports(Verdict verdict, Finding finding) {
+    return reportsStep(verdict, finding)
+        && (!finding.isViolation() || agrees(verdict.message(), finding.message()));
+  }
+
+  private static boolean reportsStep(Verdict verdict, Finding finding) {
     if (verdict.timeNs() != finding.timeNs()) {
       return false;
     }
     return finding.isViolation()
-        ? (verdict.isViolation() || verdict.suspect())
-            && agrees(verdict.message(), finding.message())
+        ? verdict.isViolation() || verdict.suspect()
         : !verdict.isViolation() && !verdict.suspect();
   }
 

@@ -124,8 +124,7 @@ final class TrueTrace {
     long errorNs = own ? 0 : 2 * limits.errorNs(emission.happenedNs());
     long timeNs = stampNs;
     if (stampNs == TrueEvent.NOT_ACCEPTED) {
-      long adoptedNs = history.hadTagAhead(emission) ? 0 : emission.tag().timeNs();
-      timeNs = Math.max(emission.readingNs(), adoptedNs + 1);
+      timeNs = Math.max(emission.readingNs(), emission.tag().timeNs() + 1);
       timeNs = Math.max(timeNs, previous == null ? 0 : previous.timeNs());
       errorNs += OWN_TAGS_LIFT_NS;
     }
