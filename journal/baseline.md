@@ -64,3 +64,16 @@ The host was short of CPU in the third pair. Alerts are about 0.2 s later becaus
 
 The runs differ in length, so compare only within a row. By thread, in the second row's quiet pairs, the shards' took 4,700 ns an event against
 3,900, and the lanes' 750 against 680. Nothing else grew. Keys are now hashed three times: by the feed, for races and by the rows.
+
+## What the fixes after baf7057 cost
+
+Commits `baf7057` and `642d786`, alternately on an idle machine, with three nodes:
+`bench --rate 1000000 --sources 10000 --warmup 25 --seconds 40 --seed 7103`. State reaches 45M instances. Every verdict was right, and none was inconclusive.
+
+| | CPU-s per million | Alert p99 | Bytes an instance | The emitters' clock bound, greatest |
+|---|---|---|---|---|
+| baf7057 | 7.9, 6.5, 6.3 | 1,023, 845, 821 ms | 72, 69, 68 | 1.1, 1.0, 0.9 ms |
+| 642d786 | 6.8, 6.6, 6.5 | 820, 798, 799 ms | 69, 70, 69 | 1.1, 1.2, 1.2 ms |
+
+The host was short of CPU in the first run of baf7057. In the others the fixes cost about 2% of CPU, which is within the spread. Release 0.1.0 took 5.5 CPU-s, before
+[races](races.md#cost) were looked for.
