@@ -30,4 +30,4 @@ text at a step that keeps it. `EditsUnderGapsTest.instancesLingerAlikeUnderGapsH
 promise allows. Such a key may get a suspect of the old text beside a verdict of the new one. `--fresh` avoids both. Snapshots may name the added states.
 
 **Later.** An instance that ends in a state that a child can be in cannot rest, nor can one of a text with over 511 states. Such an edit now needs `--fresh` ([W25](W25-edits-that-need-fresh.md)).
-A failing timer that starts itself again is [N640](N640-repeating-timer-after-an-edit.md).
+A failing timer that starts itself again was [N640](N640-repeating-timer-after-an-edit.md).

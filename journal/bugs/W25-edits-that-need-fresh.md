@@ -15,7 +15,7 @@ No way was found to make it a suspect:
 | The old text goes on starting instances, as suspects | It never retires, every alert comes twice, and a raised limit never takes effect |
 | A suspect whenever an ended key comes back | Most such keys break neither text |
 
-**Measured.** Of 95,521 edits of random rules, 158 had a step that broke both texts with no verdict. `LostKeys` names 157 of those, and 12,914 in all, so it is coarse. The other is [N640](N640-repeating-timer-after-an-edit.md).
+**Measured.** Of 95,521 edits of random rules, 158 had a step that broke both texts with no verdict. `LostKeys` names 157 of those, and 12,914 in all, so it is coarse. The other was [N640](N640-repeating-timer-after-an-edit.md).
 Random rules have parents in a third of cases. Of the example rules one has, and its edits pass.
 
 **Tests.** `EditsKeepTheirPromiseTest` excused every rule with parents, and now excuses only the edits that are refused. `EditsThatNeedFreshTest` has the refusal, after which the old text's violation still comes.

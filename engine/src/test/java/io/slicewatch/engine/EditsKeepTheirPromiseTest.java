@@ -134,8 +134,7 @@ class EditsKeepTheirPromiseTest {
   }
 
   @Test
-  @KnownBug("N640")
-  void soIsEachLaterFailureOfATimerThatStartsItselfAgain() {
+  void eachLaterFailureOfATimerThatStartsItselfAgainIsToldOf() {
     randomEdits(4261).forEach(EditsKeepTheirPromiseTest::assertEachIsTold);
   }
 

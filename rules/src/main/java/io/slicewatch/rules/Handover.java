@@ -59,7 +59,7 @@ public final class Handover {
     }
   }
 
-  private Handover(Rule old, Rule next, boolean hasPast, boolean hasCaughtUp) {
+  Handover(Rule old, Rule next, boolean hasPast, boolean hasCaughtUp) {
     this.old = old;
     this.next = next;
     this.hasPast = hasPast;
@@ -165,13 +165,7 @@ public final class Handover {
 
   /** Whether a failing line that starts a round may leave the new text out of step. */
   private boolean outlivesFailure(int state, Transition line, @Nullable Trigger trigger) {
-    if (!hasPast || line.failure() == null || !isOutOfStep(state, line, trigger)) {
-      return false;
-    }
-    // A timer that starts itself again would go on failing when the new text has long been done.
-    return trigger != null
-        || line.target() != state
-        || Lingering.quietNs(old, next, lockstep().statesBeside(state)) == Long.MAX_VALUE;
+    return hasPast && line.failure() != null && isOutOfStep(state, line, trigger);
   }
 
   /** Where the past is waived, a lingering instance ends with a failure of the round's event. */
@@ -209,7 +203,8 @@ public final class Handover {
     if (childStates.get(state) || line.target() == Transition.DONE) {
       return false;
     } else if (trigger == null) {
-      return goesBack(state, line) && (line.failure() != null || isTakenUp(line.target()));
+      return RepeatingTimers.failsAgain(old, state, line)
+          || (goesBack(state, line) && (line.failure() != null || isTakenUp(line.target())));
     } else if (line.target() == Transition.STAY) {
       return resetsAll(state, line)
           ? isTakenUp(state)

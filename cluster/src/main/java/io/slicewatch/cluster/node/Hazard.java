@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.rules.LostKeys;
+import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -8,6 +9,7 @@ import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * A reason to refuse a change of rules for as long as some rules have live instances.
@@ -16,6 +18,9 @@ import java.util.Map;
  */
 record Hazard(List<String> rules, String harm, String remedy) {
   private static final int MOST_NAMED_RULES = 5;
+  private static final String FRESH_OR_ANEW =
+      "Pass --fresh if no earlier event matters to the new text. Otherwise apply the file without"
+          + " the rule and then with it: its instances are forgotten, and its past is a gap.";
 
   /** See {@link RuleFileMerge#displacedRules}. */
   static Hazard ofDisplacing(Map<String, List<String>> rulesByFile) {
@@ -28,8 +33,26 @@ record Hazard(List<String> rules, String harm, String remedy) {
             .formatted(String.join(" ", rulesByFile.keySet())));
   }
 
-  /** See {@link LostKeys}. Every version that still runs hands its keys to the new text. */
+  /** See {@link LostKeys}. */
   static Hazard ofLosingKeys(Program present, RuleSet before, RuleSet after) {
+    return new Hazard(
+        changedRules(present, before, after, (old, next) -> LostKeys.arePossible(old, next, after)),
+        "a key could break both the old and the new text, and get no verdict, after this edit of",
+        FRESH_OR_ANEW);
+  }
+
+  /** See {@link RepeatingTimers#outlastEdit}. */
+  static Hazard ofRepeatingTimers(Program present, RuleSet before, RuleSet after) {
+    return new Hazard(
+        changedRules(present, before, after, RepeatingTimers::outlastEdit),
+        "the old text's repeating timer would go on failing at its old pace, as suspects, after"
+            + " this edit of",
+        FRESH_OR_ANEW);
+  }
+
+  /** Every version that still runs hands its keys to the new text, so each is tested with it. */
+  private static List<String> changedRules(
+      Program present, RuleSet before, RuleSet after, BiPredicate<Rule, Rule> isHarmful) {
     List<RuleChange> changes = RuleChange.between(before, after);
     List<String> rules = new ArrayList<>();
     for (int i = 0; i < after.rules().size(); i++) {
@@ -37,15 +60,11 @@ record Hazard(List<String> rules, String harm, String remedy) {
       if (changes.get(i).kind() == RuleChange.Kind.CHANGED
           && present.rulesNamed(next.name()).stream()
               .filter(old -> old.untilNs() == Long.MAX_VALUE)
-              .anyMatch(old -> LostKeys.arePossible(old.written(), next, after))) {
+              .anyMatch(old -> isHarmful.test(old.written(), next))) {
         rules.add(next.name());
       }
     }
-    return new Hazard(
-        rules,
-        "a key could break both the old and the new text, and get no verdict, after this edit of",
-        "Pass --fresh if no earlier event matters to the new text. Otherwise apply the file without"
-            + " the rule and then with it: its instances are forgotten, and its past is a gap.");
+    return rules;
   }
 
   String refusal(InstanceCheck.Finding finding) {

@@ -154,6 +154,7 @@ public final class RuleDesk implements Actor {
     }
     if (!apply.request.fresh()) {
       hazards.add(Hazard.ofLosingKeys(programs.latest(map), before, started.rules));
+      hazards.add(Hazard.ofRepeatingTimers(programs.latest(map), before, started.rules));
     }
     hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
     ruleOut(hazards, started, change);

@@ -90,7 +90,7 @@ class RuleEditsTest extends EditScenario {
   }
 
   @Test
-  void aTimerThatStartsItselfAgainReportsOnceMore() {
+  void withNoPastATimerThatStartsItselfAgainReportsOnceMore() {
     Rig rig = start("state start { on a -> nag } state nag { after 2s fail \"still\" -> nag }");
     emit(rig, 1, "a", 0);
     edit(rig, 4, "expect a at most once", Set.of());

@@ -9,7 +9,7 @@ import io.slicewatch.simulator.load.Application;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A card's window outlasts an edit, in a rule whose accounts have instances too. */
+/** Edits that are refused while their rule has live instances. */
 class EditsThatNeedFreshTest {
   private static final String RULES =
       """
@@ -56,6 +56,37 @@ class EditsThatNeedFreshTest {
       rig.source("bank", "use").emit("use", CARD);
 
       assertThat(edit(rig, minted, false)).isInstanceOf(Reply.Applied.class);
+    }
+  }
+
+  @Test
+  void anEditThatSlowsARepeatingTimerIsRefusedAndWithFreshEndsIt() {
+    String nagging =
+        """
+        event use(account: key, card: key)
+        rule nag per card {
+          state start { on use -> open }
+          state open { after 1s fail "still open" -> open }
+        }
+        """;
+    Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s"));
+    try (ShardRig rig = new ShardRig(nagging)) {
+      Application bank = rig.source("bank", "use");
+      bank.emit("use", CARD);
+
+      assertThat(rig.operator.await(new Request.ApplyRules(slower, false, false)).orElseThrow())
+          .isInstanceOfSatisfying(
+              Reply.Refused.class,
+              refused -> assertThat(refused.message()).contains("repeating timer", "--fresh"));
+      assertThat(rig.operator.await(new Request.ApplyRules(slower, true, false)).orElseThrow())
+          .isInstanceOf(Reply.Applied.class);
+      rig.run(5);
+      int told = rig.subscriber.verdicts().size();
+      bank.emit("use", Map.of("account", "a", "card", "later"));
+      rig.run(25);
+
+      assertThat(rig.subscriber.verdicts()).hasSize(told + 1);
+      assertThat(rig.violated("nag", "card")).contains("c").endsWith("later");
     }
   }
 
