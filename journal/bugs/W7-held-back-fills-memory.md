@@ -9,12 +9,11 @@ And if the source was retired and its gap dismissed 25 hours later, the true vio
 
 **Cause.** They were in a hash table that could not go to disk. The day was there only to bound that table.
 
-**Fix.** They wait compressed in the engine's pages, which go to disk, and they never expire. A replaced text waits for them until they are older than the verdict log's retention.
+**Fix.** They wait compressed in the engine's pages, which go to disk, and they never expire. A replaced text at first waited for them only until they were older than the verdict log's retention ([N825](N825-replaced-text-drops-held-back.md)).
 [Held-back violations](../held-back.md) has the design and the figures. Cases and marks go to disk too: [N413](N413-out-of-memory-after-a-dismissal.md).
 
 **Tests.** `DoubtOnDiskTest`, `FullOfDoubtTest.theClusterGoesOnChecking`, `GapScenariosTest.aViolationWaitsForADismissalHoweverLongAgoItsGapEnded`, `PileTest`, and `StoredDoubtTest` for the last release's snapshot.
 
 **Cost.** About 80 bytes each on disk and in every checkpoint, until the gap is dismissed. A dismissal may so report a violation whose suspect has left the log.
 
-**Left.** The end of a gap reads what it held back in one turn, in which the shard's other rules wait. A replaced text counts the retention in cluster time, though the log does not age during an outage.
-So after a long outage, that text may stop, and leave its suspects as suspects, while they are still stored.
+**Left.** The end of a gap reads what it held back in one turn, in which the shard's other rules wait.

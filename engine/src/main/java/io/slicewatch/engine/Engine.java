@@ -119,12 +119,7 @@ public interface Engine extends Instances, AutoCloseable {
   long digest(int rule);
 
   /** Whether a rule has no instance here, and no gap could yet give it one or change a verdict. */
-  default boolean holdsNothing(int rule) {
-    return holdsNothing(rule, Long.MIN_VALUE);
-  }
-
-  /** The same, but for verdicts up to a time, which are no longer stored. */
-  boolean holdsNothing(int rule, long expiredNs);
+  boolean holdsNothing(int rule);
 
   /** Returns how many instances are live. */
   long rows();

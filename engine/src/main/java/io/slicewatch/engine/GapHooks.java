@@ -128,12 +128,7 @@ public interface GapHooks {
   long digest(int rule);
 
   /** Whether nothing about a rule is in doubt or held back. */
-  default boolean holdsNothing(int rule) {
-    return holdsNothing(rule, Long.MIN_VALUE);
-  }
-
-  /** The same, but for violations up to a time, whose suspects are no longer stored. */
-  boolean holdsNothing(int rule, long expiredNs);
+  boolean holdsNothing(int rule);
 
   /** Returns about how much memory is held. */
   long bytes();

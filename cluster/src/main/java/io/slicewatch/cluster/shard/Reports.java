@@ -2,7 +2,6 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
-import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
@@ -95,15 +94,13 @@ final class Reports {
   }
 
   private List<Integer> drained(Engine engine) {
-    long expiredNs = home.services.clock().nowNs() - Retention.of(home.map().settings()).ageNs();
-
     return engine.program().rules().stream()
         .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
         .filter(rule -> rule.drainFromNs() != Long.MAX_VALUE)
         .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
         .map(RuleVersion::index)
         .filter(
-            rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule, expiredNs))
+            rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule))
         .toList();
   }
 

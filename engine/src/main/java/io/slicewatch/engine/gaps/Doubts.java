@@ -501,9 +501,9 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public boolean holdsNothing(int rule, long expiredNs) {
+  public boolean holdsNothing(int rule) {
     Tracker tracker = find(rule);
-    return tracker == null || tracker.holdsNothing(engine.cutNs(rule), expiredNs);
+    return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
   }
 
   @Override

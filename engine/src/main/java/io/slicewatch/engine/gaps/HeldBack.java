@@ -192,9 +192,8 @@ final class HeldBack {
     return digest;
   }
 
-  /** Returns a time that no violation here is later than, or {@code Long.MIN_VALUE} for none. */
-  long latestNs() {
-    return pile.latestNs();
+  boolean isEmpty() {
+    return pile.bundleCount() == 0;
   }
 
   Pile.Copy copy() {

@@ -500,13 +500,13 @@ final class Tracker {
    * Whether nothing here can give a verdict, if the rule has no row. Only rows and cases fail, and
    * a replaced text gets no fresh one, unless from an event that an older gap has yet to give up.
    */
-  boolean holdsNothing(long cutNs, long expiredNs) {
+  boolean holdsNothing(long cutNs) {
     long drainFromNs = cases.shape().version.drainFromNs();
     boolean isOver =
         cutNs >= drainFromNs
             ? cases.table.size() == 0 && !timeline.hasOpenGapBefore(drainFromNs)
             : interest().isIdle() && !timeline.hasOpenGap();
-    return isOver && judge.heldBack.latestNs() <= expiredNs;
+    return isOver && judge.heldBack.isEmpty();
   }
 
   private boolean holdsNoBinding() {

@@ -43,7 +43,6 @@ public final class Pile {
   /** The last bundle, while it is still taking records. */
   private @Nullable Bundle open;
 
-  private long latestNs = Long.MIN_VALUE;
 
   public Pile(SpillSpace space) {
     this.space = space;
@@ -93,11 +92,6 @@ public final class Pile {
     return bundles.size();
   }
 
-  /** Returns a time that no record's is later than, or {@code Long.MIN_VALUE} for none. */
-  public long latestNs() {
-    return bundles.isEmpty() ? Long.MIN_VALUE : latestNs;
-  }
-
   /** Adds a record at the end. {@link #edit} may skip it by its time. */
   public void add(byte[] record, long timeNs) {
     if (open == null) {
@@ -109,7 +103,6 @@ public final class Pile {
     out.writeBytes(record);
     open.append(out.toArray());
     open.latestNs = Math.max(open.latestNs, timeNs);
-    latestNs = Math.max(latestNs, timeNs);
     if (open.length >= BUNDLE_BYTES) {
       compressLast();
     }

@@ -400,9 +400,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public boolean holdsNothing(int rule, long expiredNs) {
+  public boolean holdsNothing(int rule) {
     RuleRun run = runs[rule];
-    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule, expiredNs);
+    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule);
   }
 
   @Override
