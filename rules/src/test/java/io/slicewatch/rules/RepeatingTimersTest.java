@@ -38,7 +38,8 @@ class RepeatingTimersTest {
   private static Rule rule(String lines) {
     String text =
         "event a(k: key) event b(k: key)"
-            + " rule r per k { state start { on a -> open } state open { on b -> done %s } }";
-    return RuleSet.compile(text.formatted(lines)).rules().getFirst();
+            + " rule r per k { state start { on a -> open } state open { on b -> done "
+ + lines + " } }";
+    return RuleSet.compile(text).rules().getFirst();
   }
 }

@@ -99,8 +99,7 @@ final class Reports {
         .filter(rule -> rule.drainFromNs() != Long.MAX_VALUE)
         .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
         .map(RuleVersion::index)
-        .filter(
-            rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule))
+        .filter(rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule))
         .toList();
   }
 

@@ -43,7 +43,6 @@ public final class Pile {
   /** The last bundle, while it is still taking records. */
   private @Nullable Bundle open;
 
-
   public Pile(SpillSpace space) {
     this.space = space;
   }
