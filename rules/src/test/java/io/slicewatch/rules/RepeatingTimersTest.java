@@ -39,7 +39,8 @@ class RepeatingTimersTest {
     String text =
         "event a(k: key) event b(k: key)"
             + " rule r per k { state start { on a -> open } state open { on b -> done "
- + lines + " } }";
+            + lines
+            + " } }";
     return RuleSet.compile(text).rules().getFirst();
   }
 }
