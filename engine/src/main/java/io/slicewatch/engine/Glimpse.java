@@ -19,6 +19,6 @@ public final class Glimpse {
   /** How far the time at which the state was entered, and so the deadline, may be off. */
   public int errorNs;
 
-  /** Whether a variable may hold the time of a step that had an error bound. */
-  public boolean holdsInexactTimes;
+  /** How far a step's time that a variable holds may be off. */
+  public int storedErrorNs;
 }

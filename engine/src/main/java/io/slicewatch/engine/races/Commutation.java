@@ -178,6 +178,10 @@ final class Commutation {
     return !computingObservers.isEmpty() || !computingSums.isEmpty();
   }
 
+  boolean hasComputingSums() {
+    return !computingSums.isEmpty();
+  }
+
   boolean hasWriters() {
     return observers.cardinality() < sumTargets.length;
   }

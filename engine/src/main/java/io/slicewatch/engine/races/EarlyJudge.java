@@ -3,7 +3,6 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
@@ -47,22 +46,7 @@ public final class EarlyJudge {
     return replay.play(Long.MAX_VALUE)
         && !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
-        && hasMargins(
-            kept.steps(), start.trace(), events, timeNs, errorInStoryNs(kept, binding, events));
-  }
-
-  /** At least what the story of the binding's row will tell of a stored time's error. */
-  private int errorInStoryNs(RuleRaces kept, Binding binding, List<SliceEvent> events) {
-    if (!kept.storedTimes().isNeeded()) {
-      return 0;
-    }
-    int worstNs = events.stream().mapToInt(SliceEvent::errorNs).max().orElse(0);
-    for (int mask : kept.rule().levels()) {
-      Instance row =
-          (mask & ~binding.mask()) == 0 ? engine.find(rule, binding.project(mask)) : null;
-      worstNs = Math.max(worstNs, row == null ? 0 : row.story().worstErrorNs());
-    }
-    return kept.storedTimes().errorInStoryNs(worstNs);
+        && hasMargins(kept.steps(), start.trace(), events, timeNs);
   }
 
   private List<SliceEvent> slice(Binding binding, EventBlock known) {
@@ -83,8 +67,7 @@ public final class EarlyJudge {
       ScenarioSteps steps,
       Scenario start,
       List<SliceEvent> events,
-      long timeNs,
-      int storedErrorNs) {
+      long timeNs) {
     Margins margins = new Margins(steps, events);
     Scenario trace = start;
     Crossing crossing = Crossing.none(steps.rule.variables().count());
@@ -92,19 +75,21 @@ public final class EarlyJudge {
       SliceEvent event = events.get(i);
       trace = steps.reachAsRows(trace, event.timeNs());
       Scenario after = steps.asRows(trace, event);
-      if (!after.failures().isEmpty()) {
+      if (steps.commutation.hasComputingSums() && steps.isLarge(event, steps.met(trace)) && reachNs() > 0) {
+        return false;
+      } else if (after.hasFailed()) {
         // Sums from before the cut may race with this one, and are not shown.
         boolean isNearCut =
             event.errorNs() > 0
                 && steps.commutation.testsVariables(event.trigger())
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
-        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null, storedErrorNs);
+        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null);
         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
         if (isNearCut || !ruling.stands() || margins.mayMeetOverflow(i, steps.met(trace))) {
           return false;
         }
       }
-      trace = after.withFailures(List.of());
+      trace = after.withoutFailures();
     }
     return true;
   }

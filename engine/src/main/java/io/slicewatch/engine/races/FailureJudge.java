@@ -12,6 +12,9 @@ import io.slicewatch.wire.Protocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,35 +70,44 @@ final class FailureJudge {
     }
     Binding binding = Binding.of(races.rule(), verdict.binding());
     Slice slice = slice(races, binding);
-    List<SliceEvent> events = slice.margins.slice();
-    int index = slice.margins.firstFrom(verdict.timeNs());
-    for (; index < events.size() && events.get(index).timeNs() == verdict.timeNs(); index++) {
-      VerdictId id = violationId(binding, slice.matches.get(index));
-      if (verdict
-          .id()
-          .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id))) {
-        InstanceState met = races.steps().met(races.steps().read(engine, binding));
-        Instance row =
-            races.storedTimes().isNeeded() ? engine.find(races.rule().index(), binding) : null;
-        int storedErrorNs =
-            row == null ? 0 : races.storedTimes().errorInStoryNs(row.story().worstErrorNs());
-        Margins.Ruling ruling =
-            slice.margins.judge(
-                index,
-                met,
-                crossing(engine, races, binding),
-                races.failures.triedAround(id),
-                storedErrorNs);
-        Crossing crossing = ruling.crossing();
-        if (crossing != null) {
-          races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
-        }
-        return !ruling.stands()
-            || slice.margins.mayMeetOverflow(index, met)
-            || readsForgottenState(commutation, slice.matches.get(index));
+    long timeNs = verdict.timeNs();
+    UnaryOperator<VerdictId> asReported =
+        id -> verdict.isViolation() ? id : races.underGap(binding, timeNs, id);
+    int index = find(slice, binding, timeNs, id -> asReported.apply(id).equals(verdict.id()));
+    if (index < 0) {
+      return false;
+    }
+    Match match = slice.matches.get(index);
+    InstanceState met = races.steps().met(races.steps().read(engine, binding));
+    Span tried = races.failures.triedAround(violationId(binding, match));
+    Margins.Ruling ruling = slice.margins.judge(index, met, crossing(engine, races, binding), tried);
+    Crossing crossing = ruling.crossing();
+    if (crossing != null) {
+      races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
+    }
+    return !ruling.stands()
+        || slice.margins.mayMeetOverflow(index, met)
+        || readsForgottenState(commutation, match);
+  }
+
+  /** Notes that a binding may be frozen, if a step's racers may overflow in some order. */
+  void weighLargeStep(RuleRaces races, Binding binding, VerdictId step, long timeNs) {
+    if (races.commutation().hasComputingSums() && !races.mayBeFrozen(binding, timeNs)) {
+      Slice slice = slice(races, binding);
+      int index = find(slice, binding, timeNs, step::equals);
+      InstanceState met = races.steps().met(races.steps().read(engine, binding));
+      if (index >= 0 && slice.margins.totalMayOverflow(index, met)) {
+        races.freeze(binding, timeNs);
       }
     }
-    return false;
+  }
+
+  /** The index of the event at a time whose violation would have a wanted ID, or -1. */
+  private int find(Slice slice, Binding binding, long timeNs, Predicate<VerdictId> isWanted) {
+    return IntStream.range(slice.margins.firstFrom(timeNs), slice.margins.firstFrom(timeNs + 1))
+        .filter(index -> isWanted.test(violationId(binding, slice.matches.get(index))))
+        .findFirst()
+        .orElse(-1);
   }
 
   /**
@@ -131,14 +143,8 @@ final class FailureJudge {
       boolean countsSums,
       RaceFacts.Racers racers) {
     Slice slice = slice(races, binding);
-    List<SliceEvent> events = slice.margins.slice();
-    int index = slice.margins.firstFrom(timeNs);
-    for (; index < events.size() && events.get(index).timeNs() == timeNs; index++) {
-      if (violationId(binding, slice.matches.get(index)).equals(step)) {
-        return slice.margins.hasRival(index, countsSums, racers);
-      }
-    }
-    return false;
+    int index = find(slice, binding, timeNs, step::equals);
+    return index >= 0 && slice.margins.hasRival(index, countsSums, racers);
   }
 
   /** See {@link RaceFacts#mayBeOvertaken}. */

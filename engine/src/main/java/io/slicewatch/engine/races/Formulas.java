@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Recognises the expressions of which running totals and their limits are made. */
@@ -25,11 +26,15 @@ final class Formulas {
 
   /** Whether an expression has a part of some kind. */
   static boolean reads(@Nullable Expr expr, Class<? extends Expr> kind) {
+    return reads(expr, kind::isInstance);
+  }
+
+  static boolean reads(@Nullable Expr expr, Predicate<Expr> isWanted) {
     List<Expr> parts = new ArrayList<>();
     if (expr != null) {
       expr.forEach(parts::add);
     }
-    return parts.stream().anyMatch(kind::isInstance);
+    return parts.stream().anyMatch(isWanted);
   }
 
   /** Whether the line that is taken, or the values that it sets, depend on a kind of part. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Variables;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One instance, or its absence, as an immutable value.
  *
  * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
- * @param variables packed one after another, and then perhaps {@link #INEXACT}. It is null if they
+ * @param variables packed one after another, and then perhaps {@link #INEXACT} plus a grade. It is null if they
  *     could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
@@ -21,39 +22,40 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final InstanceState ABSENT = untimed(Glimpse.ABSENT, NO_VARIABLES);
   static final InstanceState FROZEN = untimed(Glimpse.FROZEN, NO_VARIABLES);
 
-  /** No number or text ends with this byte. */
-  private static final byte INEXACT = (byte) 0xFF;
+  /** No number or text ends with this byte, or with a higher one. */
+  private static final int INEXACT = 0xF0;
 
   static InstanceState untimed(int state, byte @Nullable [] variables) {
     return new InstanceState(state, variables, Moment.NEVER);
   }
 
-  static InstanceState of(Glimpse row, Variables declared) {
+  static InstanceState of(Glimpse row, Variables declared, int storedErrorNs) {
     if (row.state < 0) {
       return row.state == Glimpse.ABSENT ? ABSENT : FROZEN;
     }
-    byte[] variables = marked(pack(row.frame, declared), row.holdsInexactTimes);
+    byte[] variables = marked(pack(row.frame, declared), storedErrorNs);
     return new InstanceState(row.state, variables, Moment.inRow(row.deadlineNs, row.errorNs));
   }
 
-  static byte[] marked(byte[] variables, boolean isInexact) {
-    return isInexact
-        ? ByteBuffer.allocate(variables.length + 1).put(variables).put(INEXACT).array()
+  static byte[] marked(byte[] variables, int errorNs) {
+    byte mark = (byte) (INEXACT + ErrorGrade.of(errorNs));
+    return errorNs > 0
+        ? ByteBuffer.allocate(variables.length + 1).put(variables).put(mark).array()
         : variables;
   }
 
-  /**
-   * Whether a step with an error bound opened it or set its variables, in a rule that stores times.
-   */
-  boolean holdsInexactTimes() {
-    return variables == null
-        || (variables.length > 0 && variables[variables.length - 1] == INEXACT);
+  /** The worst error of the steps that opened it or set its variables, if its rule stores times. */
+  int storedErrorNs() {
+    int last = variables == null ? 0xFF : variables.length == 0 ? 0 : variables[variables.length - 1] & 0xFF;
+    return ErrorGrade.errorNs(Math.max(0, last - INEXACT));
   }
 
-  InstanceState withInexactTimes() {
-    return variables == null || holdsInexactTimes()
-        ? this
-        : new InstanceState(state, marked(variables, true), deadline);
+  InstanceState storing(int errorNs) {
+    if (variables == null || errorNs <= storedErrorNs()) {
+      return this;
+    }
+    byte[] bare = Arrays.copyOf(variables, variables.length - Integer.signum(storedErrorNs()));
+    return new InstanceState(state, marked(bare, errorNs), deadline);
   }
 
   static byte[] pack(Frame frame, Variables declared) {

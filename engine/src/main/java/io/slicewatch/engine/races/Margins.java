@@ -10,9 +10,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,9 @@ final class Margins {
    */
   private record Race(int index, InstanceState met, long[] slack, BitSet added) {}
 
+  /** Some events of which none fails or overflows, if each total is within a reach of an instance's. */
+  private record Clearance(int end, int state, long[] totals, long[] reach) {}
+
   private record Added(Route route, int state) {}
 
   private final ScenarioSteps steps;
@@ -71,6 +77,7 @@ final class Margins {
   private long[] @Nullable [] knownAmounts = {};
 
   private int amountsState = -1;
+  private Clearance clearance = new Clearance(0, -1, new long[0], new long[0]);
 
   /** Takes all the events of a slice that race with any that it will be asked about. */
   Margins(ScenarioSteps steps, List<SliceEvent> slice) {
@@ -102,19 +109,15 @@ final class Margins {
    * Rules on the failure of one event of the slice, given the instance that it met.
    *
    * @param tried the part of the trace around it whose every order has been tried, if any
-   * @param storedErrorNs how far a time that the instance holds may be off, at least
    */
   Ruling judge(
-      int index, InstanceState met, Crossing earlier, @Nullable Span tried, int storedErrorNs) {
+      int index, InstanceState met, Crossing earlier, @Nullable Span tried) {
     SliceEvent event = slice.get(index);
     Line failed = met.isLive() && !event.isLost() ? line(event, met, new long[0], 0) : null;
     if (failed == null || !failed.fails()) {
       return Ruling.STANDS;
     }
-    long errorNs =
-        Math.max(
-            ScenarioSteps.elapsedErrorNs(met, event, StoredErrors.OWN),
-            (long) event.errorNs() + storedErrorNs);
+    long errorNs = steps.elapsedErrorNs(met, event, StoredErrors.OWN);
     if (steps.commutation.testsTime(event.trigger())
         && !(fails(line(event, met, new long[0], -errorNs))
             && fails(line(event, met, new long[0], errorNs)))) {
@@ -253,14 +256,110 @@ final class Margins {
     return met.isLive()
         && !isOfOneSource
         && triggers.stream().anyMatch(steps.commutation::mayFreezeUntried)
-        && !unordered(index, i -> i > index && overflows(i, met), 1).isEmpty();
+        && (!unordered(index, i -> i > index && overflows(i, met), 1).isEmpty()
+            || totalMayOverflow(index, met));
   }
 
   /** The same for an instance's deadline. */
   boolean mayMeetOverflow(InstanceState due) {
     long lastNs = due.due().lastNs();
-    return IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1))
-        .anyMatch(i -> slice.get(i).span().firstNs() <= lastNs && overflows(i, due));
+    List<Integer> racers =
+        IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1))
+            .filter(i -> slice.get(i).span().firstNs() <= lastNs)
+            .boxed()
+            .toList();
+    return racers.stream().anyMatch(i -> overflows(i, due)) || mayOverflow(racers, due);
+  }
+
+  /** Whether the sums that race with an event may take a total to where one of them overflows. */
+  boolean totalMayOverflow(int index, InstanceState met) {
+    List<Integer> racers = unordered(index, _ -> true, Integer.MAX_VALUE);
+    return !racers.isEmpty() && racers.add(index) && mayOverflow(racers, met);
+  }
+
+  private boolean mayOverflow(List<Integer> events, InstanceState met) {
+    try {
+      long[] reach = reach(events, met);
+      return Arrays.stream(reach).anyMatch(amount -> amount > 0)
+          && anyWithin(events, met, reach, _ -> frame.overflowed());
+    } catch (ArithmeticException overflow) {
+      return true;
+    }
+  }
+
+  /**
+   * Whether a sum and the later ones near it may have a failure in another order, though the
+   * trace's has none. The first event that such an order leaves out races with all that it moves.
+   */
+  boolean mayFailInAnotherOrder(int index, Scenario before) {
+    SliceEvent event = slice.get(index);
+    int end = firstFrom(event.span().lastNs() + reachNs + 1);
+    Scenario after = steps.asRows(before.withoutFailures(), event);
+    try {
+      if (!steps.commutation.isSum(event.trigger(), before.stateMet()) || after.hasFailed() || after.own().variables() == null || !after.own().isLive() || isClear(index, end, after.own())) {
+        return false;
+      }
+      List<Integer> added = new ArrayList<>(List.of(index));
+      for (int i = index + 1; i < end; i++) {
+        Scenario next = isNear(i, event) ? steps.asRows(after, slice.get(i)) : after;
+        if (next.hasFailed() ? !next.own().resembles(after.own()) : !next.own().isLive()) {
+          break;
+        } else if (!next.hasFailed() && isNear(i, event) && addsSomething(i, after.own())) {
+          added.add(i);
+          after = next;
+        }
+      }
+      InstanceState last = after.own();
+      Box box = new Box(new long[declared.count()], new long[declared.count()]);
+      added.forEach(i -> box.include(amounts(i, last), -1));
+      return added.size() > 1 && added.stream().anyMatch(i -> !slice.get(i).isLost() && failsWithout(i, last, box));
+    } catch (ArithmeticException overflow) {
+      return true;
+    }
+  }
+
+  /** Whether a sum fails if its own amounts, and any others that a box takes out, are missing. */
+  private boolean failsWithout(int index, InstanceState last, Box all) {
+    long[] amounts = amounts(index, last);
+    Box box = new Box(all.low.clone(), all.high.clone());
+    Arrays.setAll(box.low, v -> all.low[v] - Math.min(0, amounts[v]));
+    Arrays.setAll(box.high, v -> all.high[v] - Math.max(0, amounts[v]));
+    return atAnyCorner(slice.get(index), last, new long[0], box, Margins::fails);
+  }
+
+  /** Whether some events are far from failing. Twice as many are tried, which serves later calls. */
+  private boolean isClear(int index, int end, InstanceState met) {
+    met.load(frame, declared);
+    long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();
+    Clearance known = clearance;
+    if (end > known.end
+        || met.state() != known.state
+        || IntStream.range(0, totals.length).anyMatch(v -> !declared.isText(v) && Math.abs((double) totals[v] - known.totals[v]) > known.reach[v])) {
+      int far = Math.min(slice.size(), 2 * end - index);
+      List<Integer> events = IntStream.range(index, far).boxed().toList();
+      long[] reach = reach(events, met);
+      if (anyWithin(events, met, reach, line -> fails(line) || frame.overflowed())) {
+        return false;
+      }
+      clearance = new Clearance(far, met.state(), totals, reach);
+    }
+    return true;
+  }
+
+  /** By variable, the size of all the amounts of the sums among some events. */
+  private long[] reach(List<Integer> events, InstanceState met) {
+    Box box = new Box(new long[declared.count()], new long[declared.count()]);
+    events.stream().filter(i -> addsSomething(i, met)).forEach(i -> box.include(amounts(i, met), 1));
+    Arrays.setAll(box.high, v -> Math.subtractExact(box.high[v], box.low[v]));
+    return box.high;
+  }
+
+  /** Whether one of some events has an outcome, if each total may be off by twice a reach. */
+  private boolean anyWithin(List<Integer> events, InstanceState met, long[] reach, Predicate<@Nullable Line> outcome) {
+    Box box = new Box(new long[reach.length], new long[reach.length]);
+    box.include(reach, 2);
+    box.include(reach, -2);
+    return events.stream().map(slice::get).anyMatch(event -> !event.isLost() && atAnyCorner(event, met, new long[0], box, outcome));
   }
 
   private boolean overflows(int index, InstanceState met) {
@@ -408,21 +507,25 @@ final class Margins {
   }
 
   private boolean failsThroughout(SliceEvent event, InstanceState met, long[] shift, Box box) {
+    Set<Line> taken = new HashSet<>();
+    return !atAnyCorner(event, met, shift, box, line -> !fails(line) || (taken.add(line) && taken.size() > 1));
+  }
+
+  /** Whether an event has an outcome at some corner of a box, or there are too many to try. */
+  private boolean atAnyCorner(SliceEvent event, InstanceState met, long[] shift, Box box, Predicate<@Nullable Line> outcome) {
     int[] totals =
         IntStream.range(0, box.low.length).filter(i -> box.low[i] != box.high[i]).toArray();
-    Line first = null;
     for (int corner = 0; totals.length <= MOST_TOTALS && corner < 1 << totals.length; corner++) {
       long[] at = Arrays.copyOf(shift, box.low.length);
+      Arrays.setAll(at, v -> Math.addExact(at[v], box.low[v]));
       for (int i = 0; i < totals.length; i++) {
-        at[totals[i]] += (corner >>> i & 1) == 0 ? box.low[totals[i]] : box.high[totals[i]];
+        at[totals[i]] += (corner >>> i & 1) * (box.high[totals[i]] - box.low[totals[i]]);
       }
-      Line line = line(event, met, at, 0);
-      if (!fails(line) || (first != null && !first.equals(line))) {
-        return false;
+      if (outcome.test(line(event, met, at, 0))) {
+        return true;
       }
-      first = line;
     }
-    return first != null;
+    return totals.length > MOST_TOTALS;
   }
 
   private static boolean fails(@Nullable Line line) {

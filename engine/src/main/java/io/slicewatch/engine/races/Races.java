@@ -436,6 +436,13 @@ public final class Races implements Lookahead, VerdictSink {
     return true;
   }
 
+  /** Hears of a step with large numbers, named as its violation would be, before its row changes. */
+  public void weighLargeStep(int rule, Binding binding, VerdictId step, long timeNs) {
+    if (hasSeenErrors && rule < judges.length && judges[rule] != null) {
+      judges[rule].weighLargeStep(ofRule(rule), binding, step, timeNs);
+    }
+  }
+
   /** Whether a race bears on the suspect that a gap has just made, which so stays a suspect. */
   public boolean bearsOnLastSuspect(VerdictId id) {
     return id.equals(lastRacedSuspect);

@@ -226,10 +226,7 @@ final class Replays {
       engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs() - timeNs);
     }
     result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
-    if (result.frozenNs != Long.MAX_VALUE && !races.mayBeFrozen(binding, result.frozenNs)) {
-      byte[] since = ByteBuffer.allocate(Long.BYTES).putLong(result.frozenNs).array();
-      races.frozen.put(binding, since, Long.MAX_VALUE);
-    }
+    races.freeze(binding, result.frozenNs);
     races.settlements.put(binding, result.settlementsNs);
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
   }

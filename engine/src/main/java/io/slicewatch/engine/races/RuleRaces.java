@@ -182,6 +182,12 @@ final class RuleRaces {
             .anyMatch(since -> since != null && ByteBuffer.wrap(since).getLong() <= timeNs);
   }
 
+  void freeze(Binding binding, long timeNs) {
+    if (timeNs != Long.MAX_VALUE && !mayBeFrozen(binding, timeNs)) {
+      frozen.put(binding, ByteBuffer.allocate(Long.BYTES).putLong(timeNs).array(), Long.MAX_VALUE);
+    }
+  }
+
   /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
   RacedBinding start(Engine engine, Binding binding) {
     RacedBinding own = find(binding);

@@ -10,6 +10,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.rules.program.Variables;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,6 +44,7 @@ final class ScenarioSteps {
   private final Glimpse glimpse;
   private final BitSet storingInPlace;
   private final boolean storesTimes;
+  private final boolean computesDurations;
 
   /** The triggers that can start a deadline from an older step's time. */
   private final BitSet startingFromOld;
@@ -63,6 +65,7 @@ final class ScenarioSteps {
     this.storingInPlace = StoredTimes.storingInPlace(rule.written());
     this.startingFromOld = StoredTimes.startingFromOld(rule.written());
     this.storesTimes = rule.written().storesTimes();
+    this.computesDurations = StoredTimes.computesDurations(rule.written());
     this.frame = glimpse.frame;
     frame.fresh(declared);
     this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
@@ -74,7 +77,7 @@ final class ScenarioSteps {
     InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
     for (int level = 0; level < instances.length; level++) {
       engine.glimpse(rule.index(), binding.project(levels[level]), glimpse);
-      instances[level] = InstanceState.of(glimpse, declared);
+      instances[level] = InstanceState.of(glimpse, declared, held(glimpse.storedErrorNs));
     }
     return new Scenario(instances, List.of());
   }
@@ -106,12 +109,13 @@ final class ScenarioSteps {
 
   boolean overflows(SliceEvent event, InstanceState met) {
     Line[] lines = event.route().lines(met.state());
-    if (event.isLost() || lines.length == 0) {
-      return false;
-    }
     load(event);
     met.load(frame, declared);
-    return frame.stepShifted(lines, 0) == null && frame.overflowed();
+    return frame.stepShifted(event.isLost() ? new Line[0] : lines, 0) == null && frame.overflowed();
+  }
+
+  boolean isLarge(SliceEvent event, InstanceState met) {
+    return met.isLive() && (overflows(event, met) || frame.isLarge());
   }
 
   /** Whether an event steps the instance at a level. */
@@ -156,10 +160,16 @@ final class ScenarioSteps {
   }
 
   /** How far the time from an earlier step, which a variable holds, to an event may be off. */
-  static long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
-    long usualNs =
-        event.errorNs() == 0 && !met.holdsInexactTimes() ? 0 : StoredTimes.USUAL_ERROR_NS;
-    return event.errorNs() + Math.max(usualNs, event.met().errorNs(level));
+  long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
+    long heldNs = computesDurations ? met.storedErrorNs() : 0;
+    long usualNs = event.errorNs() + met.storedErrorNs() == 0 ? 0 : StoredTimes.USUAL_ERROR_NS;
+    return event.errorNs() + Math.max(Math.max(usualNs, heldNs), event.met().errorNs(level));
+  }
+
+  /** What an instance keeps of a step's error. With fixed durations, only whether there was one. */
+  private int held(long errorNs) {
+    long mostNs = Protocol.MAX_ERROR_NS;
+    return !storesTimes || errorNs == 0 ? 0 : (int) (computesDurations ? Math.min(errorNs, mostNs) : mostNs);
   }
 
   /** Whether the error in its time could make an event take another line, or move a deadline. */
@@ -171,13 +181,11 @@ final class ScenarioSteps {
             || (commutation.isSteeredByTime(event.trigger()) && event(trace, event).size() > 1));
   }
 
-  /** The error of a deadline that an exact event starts from an inexact time, or else 0. */
+  /** The error of a deadline that an event starts from a less exact time, or else 0. */
   private int startErrorNs(Scenario met, SliceEvent event, int level) {
-    return event.errorNs() == 0
-            && startingFromOld.get(event.trigger())
-            && met.original(level).holdsInexactTimes()
-        ? StoredTimes.LEAST_ERROR_NS
-        : 0;
+    int mostNs = computesDurations ? Integer.MAX_VALUE : StoredTimes.LEAST_ERROR_NS;
+    int heldNs = Math.min(mostNs, met.original(level).storedErrorNs());
+    return heldNs > event.errorNs() && startingFromOld.get(event.trigger()) ? heldNs : 0;
   }
 
   private boolean storesBadTime(SliceEvent event) {
@@ -220,7 +228,7 @@ final class ScenarioSteps {
         before = scenario.original(level);
         boolean isFresh = before.state() == Glimpse.ABSENT && event.timeNs() < rule.drainFromNs();
         before = isFresh ? fresh : before;
-        before = storesTimes && event.errorNs() > 0 ? before.withInexactTimes() : before;
+        before = before.storing(held(event.errorNs()));
       }
       if (!reaches(event, level) || !before.isLive()) {
         continue;
@@ -346,13 +354,11 @@ final class ScenarioSteps {
       return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
     }
     boolean isKnown = knowsVariables || overwritesAll(line);
-    boolean isInexact =
-        storesTimes
-            && (before.holdsInexactTimes()
-                || moment.possible().firstNs() < moment.possible().lastNs());
+    long errorNs = moment.isOpen() ? Long.MAX_VALUE : (moment.possible().lastNs() - moment.possible().firstNs() + 1) / 2;
+    int heldNs = held(Math.max(before.storedErrorNs(), errorNs));
     byte[] variables =
         isKnown && line.sets()
-            ? InstanceState.marked(InstanceState.pack(frame, declared), isInexact)
+            ? InstanceState.marked(InstanceState.pack(frame, declared), heldNs)
             : before.variables();
     return List.of(new Taken(moved(before, line, variables, isKnown, moment), line));
   }

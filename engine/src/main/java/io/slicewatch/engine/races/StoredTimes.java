@@ -13,6 +13,7 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,8 +33,8 @@ import java.util.stream.Stream;
  * window does. A later guard on the time since then is off by that event's error too.
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every inexact event allows for. A worse
- * one is remembered for as long as the rule's durations add up to, or at least a day if it computes
- * one. An exact event learns of usual errors from the instance.
+ * one is remembered for as long as the rule's durations add up to. An exact event learns of usual
+ * errors from the instance. If a duration is computed, any event learns of any error from there.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -68,22 +70,18 @@ final class StoredTimes {
     this.map = map;
     Rule text = rule.written();
     List<Transition> lines = text.states().stream().flatMap(s -> s.on().stream()).toList();
-    List<Expr> parts = new ArrayList<>();
-    lines.forEach(line -> line.forEachExpr(parts::add));
-    text.states().forEach(state -> deadlineOf(state).forEach(parts::add));
-    boolean decides = decidesDeadlines(text);
     this.startingFromOld = startingFromOld(text);
-    this.decidesDeadlines = decides;
+    this.decidesDeadlines = decidesDeadlines(text);
+    this.computesDurations = computesDurations(text);
     this.storingInPlace = storingInPlace(text);
     // A deadline allows only for the error of the event that starts it.
-    this.unnotedErrorNs = decides ? LEAST_ERROR_NS : USUAL_ERROR_NS;
+    this.unnotedErrorNs = computesDurations ? Integer.MAX_VALUE : decidesDeadlines ? LEAST_ERROR_NS : USUAL_ERROR_NS;
     long totalNs =
-        parts.stream()
+        parts(text).stream()
             .filter(StoredTimes::isDuration)
             .mapToLong(part -> Math.abs(((Expr.IntLiteral) part).value()))
             .distinct()
             .reduce(0, Times::plus);
-    this.computesDurations = totalNs == 0 || parts.stream().anyMatch(StoredTimes::scalesDuration);
     List<State> timed = text.states().stream().filter(state -> state.deadline() != null).toList();
     boolean timersStore =
         timed.stream().flatMap(state -> state.after().stream()).anyMatch(Transition::storesTime);
@@ -180,19 +178,30 @@ final class StoredTimes {
     return part instanceof Expr.IntLiteral literal && literal.isDuration();
   }
 
-  private static boolean scalesDuration(Expr part) {
-    return part instanceof Expr.Binary product
-        && product.operator() == Expr.Operator.MULTIPLY
-        && (isDuration(product.left()) || isDuration(product.right()));
+  private static List<Expr> parts(Rule text) {
+    List<Expr> parts = new ArrayList<>();
+    text.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    text.states().forEach(state -> parts.addAll(deadlineOf(state)));
+    return parts;
   }
 
-  /**
-   * Returns the error of a stored time that only an instance's story tells of: a usual one, which
-   * an exact event would not allow for, or one that a computed duration has outlasted the memory
-   * of.
-   */
-  int errorInStoryNs(int worstErrorNs) {
-    return Math.min(worstErrorNs, computesDurations ? Integer.MAX_VALUE : USUAL_ERROR_NS);
+  /** Whether a stored time may count for longer than the written durations add up to. */
+  static boolean computesDurations(Rule text) {
+    List<Transition.Assignment> sets =
+        text.states().stream()
+            .flatMap(state -> state.transitions().stream())
+            .flatMap(line -> line.assignments().stream())
+            .toList();
+    Set<Expr> times = new HashSet<>(Set.of(new Expr.Time()));
+    sets.forEach(_ -> sets.stream().filter(set -> Formulas.reads(set.value(), times::contains)).forEach(set -> times.add(set.variable())));
+    Predicate<Expr> isStored = part -> part instanceof Expr.VariableRef && times.contains(part);
+    Predicate<Expr> isData = part -> part instanceof Expr.FieldRef || part instanceof Expr.Round || (part instanceof Expr.VariableRef && !times.contains(part))
+        || (part instanceof Expr.Binary product && product.operator() == Expr.Operator.MULTIPLY);
+    return parts(text).stream().noneMatch(StoredTimes::isDuration)
+        || sets.stream().anyMatch(set -> Expr.hasArithmetic(set.value()) && Formulas.reads(set.value(), isStored))
+        || parts(text).stream().anyMatch(part ->
+            part instanceof Expr.Binary pair && pair.left().type() != FieldType.BOOL
+                && Formulas.reads(pair, times::contains) && Formulas.reads(pair, isData));
   }
 
   /** Whether events with an error must be {@linkplain #note noted}. */
@@ -202,7 +211,7 @@ final class StoredTimes {
 
   /** No event after a cut meets a time that was stored before the one that this returns. */
   long oldestNs(long cutNs) {
-    return Times.plus(cutNs, -memoryNs);
+    return computesDurations ? Long.MIN_VALUE : Times.plus(cutNs, -memoryNs);
   }
 
   /**

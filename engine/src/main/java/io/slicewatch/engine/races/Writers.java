@@ -4,6 +4,7 @@ import io.slicewatch.engine.Times;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of a slice that can change an instance, in the trace's order. It cuts them into
@@ -19,6 +20,7 @@ final class Writers {
   private final TimerStarts timerStarts;
   private final ScenarioSteps steps;
   private final long horizonNs;
+  private final @Nullable Margins margins;
   private final BitSet triggers = new BitSet();
   private final long[] floorsNs;
 
@@ -31,6 +33,7 @@ final class Writers {
     this.events = events;
     this.horizonNs = horizonNs;
     this.timerStarts = new TimerStarts(steps.commutation, events);
+    this.margins = steps.hasRoughSums ? new Margins(steps, events) : null;
     this.floorsNs = new long[events.size() + 1];
     floorsNs[events.size()] = Times.plus(horizonNs, 1);
     this.runEnds = new int[events.size()];
@@ -59,17 +62,18 @@ final class Writers {
    * @param scenarios what the writers before it may have made of the binding
    */
   int groupEnd(int first, List<Scenario> scenarios) {
-    if (steps.hasRoughSums) {
-      int end = groupEnd(first, scenarios, Orders.FEW_EVENTS);
+    if (margins != null) {
+      int end = groupEnd(first, scenarios, Orders.FEW_EVENTS, false);
       if (end - first <= Orders.FEW_EVENTS) {
         return end;
       }
     }
-    return groupEnd(first, scenarios, Orders.MOST_EVENTS);
+    boolean isRoughEnough =
+        margins == null || scenarios.stream().noneMatch(each -> margins.mayFailInAnotherOrder(first, each));
+    return groupEnd(first, scenarios, Orders.MOST_EVENTS, isRoughEnough);
   }
 
-  /** Sums that commute roughly are kept apart only in a search for more than a few events. */
-  private int groupEnd(int first, List<Scenario> scenarios, int mostEvents) {
+  private int groupEnd(int first, List<Scenario> scenarios, int mostEvents, boolean isRoughEnough) {
     int limit = first + mostEvents;
     int end = first + 1;
     for (int member = first; member < end; member++) {
@@ -79,7 +83,7 @@ final class Writers {
       // Once an event may come after a racer, the state that it meets is no longer known.
       boolean isAlone =
           member == first
-              && lastRacer(first, limit, scenarios, scenarios, mostEvents > Orders.FEW_EVENTS)
+              && lastRacer(first, limit, scenarios, scenarios, isRoughEnough)
                   == first;
       if (!isAlone && end <= limit) {
         int last = lastRacer(member, limit, scenarios, List.of(), false);

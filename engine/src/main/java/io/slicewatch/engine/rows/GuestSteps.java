@@ -82,7 +82,10 @@ final class GuestSteps {
     }
     table.layout.initialVariables(frame);
     Line line = matched.run(plan.firstLines[0], hostMatch, frame);
-    if (line != null && line.isSimple() && line.target() == guest.state) {
+    if (line != null
+        && line.isSimple()
+        && line.target() == guest.state
+        && !MatchedBlock.isExtreme(plan.firstLines[0], frame)) {
       guest.enter(annex, hash, deadlineNs, frame);
       take(matched);
     }
@@ -98,10 +101,13 @@ final class GuestSteps {
     Line first = plan.firstLines[guest.state];
     long weight = RowLayout.weightOf(hash, guest.readNumbers(annex, frame));
     Line line = matched.run(first, hostMatch, frame);
+    if (MatchedBlock.isExtreme(first, frame)) {
+      return;
+    }
     if (line != null && line.isSimple() && line.target() == Line.DONE) {
       guest.end(ref, annex, weight, guest.deadlineNs(RowLayout.openedNs(row)));
       take(matched);
-    } else if (line == null && (first == null || !frame.overflowed())) {
+    } else if (line == null) {
       take(matched);
     }
   }

@@ -57,7 +57,7 @@ final class Inspector {
           into.state = glimpsedRow.overflowed ? Glimpse.FROZEN : glimpsedRow.state;
           into.deadlineNs = glimpsedRow.deadlineNs;
           into.errorNs = ErrorGrade.errorNs(Cause.grade(glimpsedRow.enteredCause));
-          into.holdsInexactTimes = table.layout.holdsInexactTimes(store.address(ref));
+          into.storedErrorNs = ErrorGrade.errorNs(table.layout.storedGrade(store.address(ref)));
         }
       }
     }

@@ -89,6 +89,11 @@ final class MatchedBlock {
     return (int) events.cells[Matches.cell(match) + BoundKeys.HASH];
   }
 
+  /** Whether a step that was just {@linkplain #run run} has something to report on its numbers. */
+  static boolean isExtreme(@Nullable Line first, Frame frame) {
+    return first != null && !first.isBare() && (frame.overflowed() || frame.isLarge());
+  }
+
   /** Does what {@link Frame#step} does, for a match's event. A bare line leaves the frame alone. */
   @Nullable Line run(@Nullable Line first, long match, Frame frame) {
     if (first == null || first.isBare()) {

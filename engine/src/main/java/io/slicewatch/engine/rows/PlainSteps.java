@@ -81,10 +81,10 @@ final class PlainSteps {
     RowLayout layout = table.layout;
     layout.initialVariables(frame);
     line = matched.run(line, match, frame);
-    if (line == null || !line.isSimple()) {
-      return line == null
-          && !frame.overflowed()
-          && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
+    if (MatchedBlock.isExtreme(plan.firstLines[0], frame)) {
+      return false;
+    } else if (line == null || !line.isSimple()) {
+      return line == null && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
     }
     if (!line.keepsCopy()) {
       return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
@@ -157,8 +157,10 @@ final class PlainSteps {
     int hash = matched.hash(match);
     long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
     line = matched.run(line, match, frame);
-    if (line == null || !line.isSimple()) {
-      return line == null && !frame.overflowed() && !interest.inUntraced(plan.trigger, state);
+    if (MatchedBlock.isExtreme(plan.firstLines[state], frame)) {
+      return false;
+    } else if (line == null || !line.isSimple()) {
+      return line == null && !interest.inUntraced(plan.trigger, state);
     }
     int target = line.target();
     if (line.keepsCopy() ? table.firstKin != null : interest.inUntraced(plan.trigger, state)) {

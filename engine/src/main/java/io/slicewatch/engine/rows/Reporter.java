@@ -83,6 +83,13 @@ final class Reporter {
     report(table, keys, row, route, timeNs, outcome);
   }
 
+  /** Tells the races of a step with large numbers. The row is as it was before the step. */
+  void largeNumbers(Binding binding, Route route) {
+    VerdictId step =
+        Verdicts.id(Verdict.Kind.VIOLATION, binding, route, engine.sources(), block, event);
+    engine.races().weighLargeStep(route.rule().index(), binding, step, block.timeNs(event));
+  }
+
   private record Outcome(Verdict.Kind kind, int target, String message) {}
 
   private void report(

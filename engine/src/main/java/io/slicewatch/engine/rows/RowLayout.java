@@ -306,8 +306,8 @@ final class RowLayout {
     }
   }
 
-  boolean holdsInexactTimes(long row) {
-    return storesTimes && Cause.grade(openedCause(row)) != ErrorGrade.EXACT;
+  int storedGrade(long row) {
+    return storesTimes ? Cause.grade(openedCause(row)) : ErrorGrade.EXACT;
   }
 
   /** Writes all that a step may change. The keys must be there already. */

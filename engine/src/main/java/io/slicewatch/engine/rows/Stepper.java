@@ -159,7 +159,7 @@ final class Stepper {
     }
     int state = row.state;
     table.layout.readVariables(address, frame);
-    Line line = frame.step(first);
+    Line line = run(table, keys, route, first);
     if (line == null ? frame.overflowed() : line.fails()) {
       table.layout.readRest(address, row);
     }
@@ -192,7 +192,7 @@ final class Stepper {
     if (!loadOriginal(table, eventKeys)) {
       return false;
     }
-    Line line = frame.step(plan.firstLines[row.state]);
+    Line line = run(table, eventKeys, plan.route, plan.firstLines[row.state]);
     if (line != null) {
       conclude(table, eventKeys, plan.route, line);
       if (!line.keepsCopy()) {
@@ -210,6 +210,16 @@ final class Stepper {
     row.openedCause = Cause.in(cause, row.state);
     table.insert(eventKeys, row, frame);
     return true;
+  }
+
+  private @Nullable Line run(
+      Table table, BoundKeys keys, @Nullable Route route, @Nullable Line first) {
+    Line line = frame.step(first);
+    if (frame.isLarge() && !frame.overflowed() && route != null) {
+      reporter.setEvent(block, event);
+      reporter.largeNumbers(keys.toBinding(table.mask), route);
+    }
+    return line;
   }
 
   /** Loads what a copy starts as, and tells whether it may take a step. */

@@ -2,9 +2,9 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event that only tests an instance still freezes it, if its arithmetic overflows. */
@@ -127,7 +127,6 @@ final class OverflowsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N230")
   void soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder() {
     emit(0, 1, "a", "test", Long.MAX_VALUE - 5);
     emit(1000, 5, "a", "test", -10);
@@ -135,6 +134,59 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(2000, 5, "a", "use");
 
     assertThat(failures(withSum("set v = v + n"))).containsExactly("suspect 2000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "int, 9000000000000000000, b, suspect",
+    "int, 9000000000000000000, a, violation",
+    "int, 1000000000000000, b, violation",
+    "decimal, 900000000000, b, suspect",
+    "decimal, 900000000000, a, violation",
+    "decimal, 5000000, b, violation"
+  })
+  void alsoOnceTheTotalIsSmallAgainAndItsInstanceHasEnded(
+      String type, long all, String source, String kind) {
+    for (int i = 0; i < 20; i++) {
+      emit(1000 + i, 50, "a", "test", all / 15);
+      emit(1000 + i, 50, source, "test", -all / 15);
+    }
+    emit(2000, 5, "a", "shut");
+    emit(3000, 5, "a", "use");
+
+    assertThat(failures(withSum("set v = v + n on shut -> done").replace("v: int", "v: " + type)))
+        .containsExactly(kind + " 3000");
+  }
+
+  @Test
+  void alsoIfOnlyALimitsArithmeticOverflows() {
+    emit(0, 1, "a", "test", Long.MAX_VALUE / 1000 - 5);
+    emit(1000, 5, "a", "test", -10);
+    emit(1001, 5, "b", "test", 10);
+    emit(1002, 5, "b", "test", -10);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(withSum("if v * 1000 < 0 set v = v + n fail \"low\" on test set v = v + n")))
+        .containsExactly("suspect 2000");
+  }
+
+  @Test
+  void soIsAFailureThatTwoSumsMayHaveOverflowedBefore() {
+    emit(1000, 5, "a", "use");
+    emit(1001, 5, "b", "test", Long.MAX_VALUE - 1);
+    emit(1002, 5, "c", "test", 2);
+
+    assertThat(failures(withSum("set v = v + n"))).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void aLargeTotalThatNoOrderOverflowsIsConclusive() {
+    emit(0, 1, "a", "test", Long.MAX_VALUE - 1000);
+    emit(1000, 5, "a", "test", -10);
+    emit(1001, 5, "b", "test", 10);
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(withSum("set v = v + n"))).containsExactly("violation 2000");
   }
 
   @ParameterizedTest

@@ -158,6 +158,59 @@ final class StoredTimesTest extends StampedScenarios {
         .containsExactly(kind + " 6000");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ttl * 1s, 172800, 100, suspect",
+    "ttl * 1s, 172800, 1000, violation",
+    "ttl + 1s, 172799000000000, 100, suspect",
+    "ttl + 1s, 172799000000000, 1000, violation"
+  })
+  void forDaysIfAComputedDurationChoosesTheNextState(
+      String duration, long ttl, long overMs, String kind) {
+    endMs = 172_810_000;
+    emit(0, 400, "auth", "issue", ttl);
+    emit(172_800_000 + overMs, 1, "api", "renew");
+    emit(endMs, 1, "api", "use");
+
+    assertThat(
+            failures(
+                """
+                event issue(k: key, n: int) event renew(k: key) event use(k: key)
+                rule fresh per k {
+                  var issued: int = 0
+                  var ttl: int = 0
+                  state start   { on issue set issued = time, ttl = n -> valid }
+                  state valid   { on renew if time - issued > DURATION -> expired }
+                  state expired { on use fail "expired" }
+                }
+                """
+                    .replace("DURATION", duration)))
+        .containsExactly(kind + " " + endMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100, suspect", "1, 100, suspect", "1, 1000, violation"})
+  void forDaysIfAComputedDurationStartsADeadline(int sendMs, long overMs, String kind) {
+    endMs = 172_810_000;
+    emit(0, 400, "shop", "bill", 172_800);
+    emit(172_000_000, sendMs, "post", "send");
+    emit(172_800_000 + overMs, 1, "bank", "pay");
+
+    assertThat(
+            failures(
+                """
+                event bill(k: key, n: int) event send(k: key) event pay(k: key)
+                rule paid per k {
+                  var billed: int = 0
+                  var term: int = 0
+                  state start { on bill set billed = time, term = n -> ready }
+                  state ready { on send -> due }
+                  state due   { on pay -> done  at billed + term * 1s fail "unpaid" -> done }
+                }
+                """))
+        .containsExactly(kind + " 172800000");
+  }
+
   @Test
   void aLateEventStoresNoneWhereverAStretchEnds() {
     emit(0, 1, "shop", "bill");

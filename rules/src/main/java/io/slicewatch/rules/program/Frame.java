@@ -25,6 +25,7 @@ public final class Frame {
   final Text left = new Text();
   final Text right = new Text();
   boolean overflowed;
+  boolean isLarge;
 
   /** The event: its bytes from {@code start}, and its decoded fields from {@code firstCell}. */
   byte[] bytes = {};
@@ -135,6 +136,7 @@ public final class Frame {
 
   private @Nullable Line choose(@Nullable Line first) {
     overflowed = false;
+    isLarge = false;
     Line line = first;
     while (line != null && line.guard != null && line.guard.number(this) == 0 && !overflowed) {
       line = line.next;
@@ -190,6 +192,14 @@ public final class Frame {
   /** Whether the last step had a result that did not fit. */
   public boolean overflowed() {
     return overflowed;
+  }
+
+  /**
+   * Whether the last step had {@linkplain Arithmetic#isLarge large} numbers, so that the same steps
+   * in another order might overflow.
+   */
+  public boolean isLarge() {
+    return isLarge;
   }
 
   /** The message of the last line taken, if it fails. */
