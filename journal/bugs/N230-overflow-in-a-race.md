@@ -1,6 +1,6 @@
 # N230: a failure that raced with an overflow was a violation
 
-State: partly fixed
+State: fixed
 
 **Found by** the simulator, in seed 83002657.
 
@@ -21,6 +21,22 @@ State: partly fixed
 
 **Since then.** [W23](W23-races-that-meet-other-doubt.md) replaced the first part. A test is tried in every scenario that it may have met, so a variable's value counts too.
 
-**Left.** Racing sums whose total overflows only in another order than the trace's. Later failures of that binding are violations, though in that order it is frozen.
-It takes a total within the racing amounts of its type's limit. `OverflowsInRacesTest.soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder` is the known bug.
+## Totals that overflow only in another order
+
 Sums that commute are never replayed, and a mark from a replay that something else had caused would differ between twins. So a fix must watch every addition to every total.
+
+| Option | Why not |
+|---|---|
+| Work out every racing sum's amounts ahead of the rows | Each event of a hot total would be decoded and stepped twice |
+| Look at the total only at a failure | By then it may be small again, or its instance may have ended |
+| Doubt every binding with large numbers | A decimal total of a few million is healthy |
+
+**Fix.** The arithmetic, which already checks for an overflow, also notes a *large* step: a result from an eighth of the type's limit, or two operands over 2^-22 of it. Such a step leaves the short cuts,
+and the rows show it to `Margins`. That steps it and each of its racers at the extremes of what the others can add. If one overflows, the binding is marked as frozen in another order, from that step on.
+Being large costs time, and by itself no doubt. A failure gets the same test, since the sums that overflow before it may follow it in the trace. The scout leaves a slice with a large step to the engine.
+
+**What failed.** My first test moved each total by twice all the racing amounts. That counted an event's own amount again, and `EveryTruthPropertyTest` found two needless suspects.
+
+**Limit.** Small steps are not looked at. To overflow, over a million of them must race in one binding, or a guard must multiply their total by as much. [The semantics](../../docs/semantics.md#where-races-are-not-exact) says so.
+
+**Tests.** `OverflowsInRacesTest.soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder`, which was the known bug, and the four after it.

@@ -1,6 +1,6 @@
 # W23: false violations where a race met a drop, an overflow or a stored time
 
-State: partly fixed
+State: fixed
 
 **Found by** models. It is what was left of [V4](V4-races-at-the-edges-of-gaps.md), [N230](N230-overflow-in-a-race.md), V2, V6 and N62.
 
@@ -44,8 +44,22 @@ A test with arithmetic is held against every scenario that it may have met, as a
 
 **Cost.** Of 431 certain failures of random machines in `EveryHistoryTest`, 256 are violations, where 257 were.
 
-**Left.** All three take an extreme, and only the first has a test. [The semantics](../../docs/semantics.md#where-races-are-not-exact) lists them.
+## The last three
 
-- Racing sums whose total overflows only in another order: [N230](N230-overflow-in-a-race.md).
-- One of more than 8 racing sums that only another order would have refused. The binding has then broken the rule in every order, but a later violation may name the wrong step.
-- A bound over 4 ms is forgotten after a day, if a computed duration counts from it and decides a state or a deadline.
+**A total that overflows only in another order** is in [N230](N230-overflow-in-a-race.md).
+
+**A refusal that only another order has.** More than 8 racing sums were taken to commute, and a failure in the trace's order was what made their total uncertain. With amounts of both signs the trace may have none.
+Now each such sum is held against the later ones near it (`Margins.mayFailInAnotherOrder`). Looking forward is enough, since the first event that another order leaves out races with all that it moves.
+If one may fail, they do not commute: their orders are tried if they are nearly a chain, and otherwise the total is unknown. Sums that the trace refuses are left out, so amounts of one sign still fill a total to its limit conclusively.
+The test costs a step for each racer. Far from the limit, one test of twice as many events serves for half of them.
+
+I rejected marking the binding as frozen, which outlives its instance, and widening the total by the amounts, which is wrong if the failure resets it.
+The cost is that a busy total with amounts of both signs, once within its racing amounts of the limit, has suspects until its instance ends. A guard on two of more than six racing totals is tested at only some of their corners.
+
+**A time stored over a day ago.** The map of bad times had to forget, and no span is long enough for a computed duration. The row already kept the worst grade, and replays kept only whether there was one.
+They now keep the grade, in the same byte, for rules that compute a duration or start a deadline from a stored time. Those rules no longer use the map, and the separate path from the row's story to a failure is gone.
+Sliding windows still use the map, so that one lifted event is forgotten.
+
+The test for a computed duration was also too narrow. It looked for a product, and missed `time - issued > ttl_ns + 1s`, whose error was forgotten after 3 s. Now any field or other variable beside a time counts.
+
+**Tests.** `RefusalsInLargeRacesTest`, and the two methods of `StoredTimesTest` that start with `forDays`.

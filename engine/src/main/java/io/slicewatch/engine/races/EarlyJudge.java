@@ -64,10 +64,7 @@ public final class EarlyJudge {
   }
 
   private boolean hasMargins(
-      ScenarioSteps steps,
-      Scenario start,
-      List<SliceEvent> events,
-      long timeNs) {
+      ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs) {
     Margins margins = new Margins(steps, events);
     Scenario trace = start;
     Crossing crossing = Crossing.none(steps.rule.variables().count());
@@ -75,7 +72,9 @@ public final class EarlyJudge {
       SliceEvent event = events.get(i);
       trace = steps.reachAsRows(trace, event.timeNs());
       Scenario after = steps.asRows(trace, event);
-      if (steps.commutation.hasComputingSums() && steps.isLarge(event, steps.met(trace)) && reachNs() > 0) {
+      if (steps.commutation.hasComputingSums()
+          && steps.isLarge(event, steps.met(trace))
+          && reachNs() > 0) {
         return false;
       } else if (after.hasFailed()) {
         // Sums from before the cut may race with this one, and are not shown.

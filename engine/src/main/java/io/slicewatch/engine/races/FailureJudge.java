@@ -80,7 +80,8 @@ final class FailureJudge {
     Match match = slice.matches.get(index);
     InstanceState met = races.steps().met(races.steps().read(engine, binding));
     Span tried = races.failures.triedAround(violationId(binding, match));
-    Margins.Ruling ruling = slice.margins.judge(index, met, crossing(engine, races, binding), tried);
+    Margins.Ruling ruling =
+        slice.margins.judge(index, met, crossing(engine, races, binding), tried);
     Crossing crossing = ruling.crossing();
     if (crossing != null) {
       races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
@@ -96,7 +97,7 @@ final class FailureJudge {
       Slice slice = slice(races, binding);
       int index = find(slice, binding, timeNs, step::equals);
       InstanceState met = races.steps().met(races.steps().read(engine, binding));
-      if (index >= 0 && slice.margins.totalMayOverflow(index, met)) {
+      if (index >= 0 && slice.margins.mayMeetOverflow(index, met)) {
         races.freeze(binding, timeNs);
       }
     }

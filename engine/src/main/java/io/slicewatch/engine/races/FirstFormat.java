@@ -25,7 +25,7 @@ final class FirstFormat {
   }
 
   private static StoredErrors errors(ByteReader in) {
-    return new StoredErrors(List.of(in.readCount()), false);
+    return new StoredErrors(List.of(in.readCount()));
   }
 
   /** It had no list of refused sums. */

@@ -8,14 +8,15 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Variables;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One instance, or its absence, as an immutable value.
  *
  * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
- * @param variables packed one after another, and then perhaps {@link #INEXACT} plus a grade. It is null if they
- *     could be anything
+ * @param variables packed one after another, and then perhaps {@link #INEXACT} plus a grade. It is
+ *     null if they could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};
@@ -46,7 +47,10 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
 
   /** The worst error of the steps that opened it or set its variables, if its rule stores times. */
   int storedErrorNs() {
-    int last = variables == null ? 0xFF : variables.length == 0 ? 0 : variables[variables.length - 1] & 0xFF;
+    int last =
+        variables == null
+            ? 0xFF
+            : variables.length == 0 ? 0 : variables[variables.length - 1] & 0xFF;
     return ErrorGrade.errorNs(Math.max(0, last - INEXACT));
   }
 
@@ -100,6 +104,11 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   /** This instance, with a timer that may fire at any moment up to its last. */
   InstanceState withOpenTimer() {
     return new InstanceState(state, variables, deadline.orEarlier());
+  }
+
+  /** Is equal for instances with the same values, at one place in a slice. */
+  List<Object> keyAt(int index) {
+    return List.of(index, state, Arrays.toString(variables));
   }
 
   long deadlineNs() {

@@ -49,6 +49,18 @@ final class Margins {
         high[i] = Math.addExact(high[i], Math.max(0, amount));
       }
     }
+
+    boolean isOpen(int variable) {
+      return low[variable] != high[variable];
+    }
+
+    /** This box, if one of its sums has yet to add its amounts. */
+    Box without(long[] amounts) {
+      Box box = new Box(low.clone(), high.clone());
+      Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
+      Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
+      return box;
+    }
   }
 
   /**
@@ -58,9 +70,6 @@ final class Margins {
    * @param added the racers whose amounts are in that instance's totals
    */
   private record Race(int index, InstanceState met, long[] slack, BitSet added) {}
-
-  /** Some events of which none fails or overflows, if each total is within a reach of an instance's. */
-  private record Clearance(int end, int state, long[] totals, long[] reach) {}
 
   private record Added(Route route, int state) {}
 
@@ -77,7 +86,11 @@ final class Margins {
   private long[] @Nullable [] knownAmounts = {};
 
   private int amountsState = -1;
-  private Clearance clearance = new Clearance(0, -1, new long[0], new long[0]);
+
+  /**
+   * By a sum's index and the values that it meets, the index up to which no order has a failure.
+   */
+  private final Map<List<Object>, Integer> clearEnds = new HashMap<>();
 
   /** Takes all the events of a slice that race with any that it will be asked about. */
   Margins(ScenarioSteps steps, List<SliceEvent> slice) {
@@ -110,8 +123,7 @@ final class Margins {
    *
    * @param tried the part of the trace around it whose every order has been tried, if any
    */
-  Ruling judge(
-      int index, InstanceState met, Crossing earlier, @Nullable Span tried) {
+  Ruling judge(int index, InstanceState met, Crossing earlier, @Nullable Span tried) {
     SliceEvent event = slice.get(index);
     Line failed = met.isLive() && !event.isLost() ? line(event, met, new long[0], 0) : null;
     if (failed == null || !failed.fails()) {
@@ -248,43 +260,23 @@ final class Margins {
     return !rivals.isEmpty() && !isOfOneSource && !unordered(index, isRival, 1).isEmpty();
   }
 
-  /**
-   * Whether an observer or a sum that may have come before an event overflows on the instance that
-   * it met.
-   */
+  /** Whether an event or one that races with it may overflow, in an order that goes untried. */
   boolean mayMeetOverflow(int index, InstanceState met) {
-    return met.isLive()
-        && !isOfOneSource
-        && triggers.stream().anyMatch(steps.commutation::mayFreezeUntried)
-        && (!unordered(index, i -> i > index && overflows(i, met), 1).isEmpty()
-            || totalMayOverflow(index, met));
+    boolean mayRace = met.isLive() && !isOfOneSource && steps.commutation.mayFreezeUntried();
+    List<Integer> racers = mayRace ? unordered(index, _ -> true, Integer.MAX_VALUE) : List.of();
+    return !racers.isEmpty()
+        && racers.add(index)
+        && inSomeOrder(racers, index, met, _ -> frame.overflowed());
   }
 
   /** The same for an instance's deadline. */
   boolean mayMeetOverflow(InstanceState due) {
     long lastNs = due.due().lastNs();
+    IntStream later =
+        IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1));
     List<Integer> racers =
-        IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1))
-            .filter(i -> slice.get(i).span().firstNs() <= lastNs)
-            .boxed()
-            .toList();
-    return racers.stream().anyMatch(i -> overflows(i, due)) || mayOverflow(racers, due);
-  }
-
-  /** Whether the sums that race with an event may take a total to where one of them overflows. */
-  boolean totalMayOverflow(int index, InstanceState met) {
-    List<Integer> racers = unordered(index, _ -> true, Integer.MAX_VALUE);
-    return !racers.isEmpty() && racers.add(index) && mayOverflow(racers, met);
-  }
-
-  private boolean mayOverflow(List<Integer> events, InstanceState met) {
-    try {
-      long[] reach = reach(events, met);
-      return Arrays.stream(reach).anyMatch(amount -> amount > 0)
-          && anyWithin(events, met, reach, _ -> frame.overflowed());
-    } catch (ArithmeticException overflow) {
-      return true;
-    }
+        later.filter(i -> slice.get(i).span().firstNs() <= lastNs).boxed().toList();
+    return inSomeOrder(racers, 0, due, _ -> frame.overflowed());
   }
 
   /**
@@ -293,78 +285,61 @@ final class Margins {
    */
   boolean mayFailInAnotherOrder(int index, Scenario before) {
     SliceEvent event = slice.get(index);
-    int end = firstFrom(event.span().lastNs() + reachNs + 1);
     Scenario after = steps.asRows(before.withoutFailures(), event);
+    byte[] values = after.own().variables();
+    if (values == null
+        || after.hasFailed()
+        || !steps.commutation.isSum(event.trigger(), before.stateMet())) {
+      return false;
+    }
+    // Far from the limit, one look at twice as many events serves for half of them.
+    int end = firstFrom(event.span().lastNs() + reachNs + 1);
+    int clearEnd = clearEnds.getOrDefault(before.own().keyAt(index), 0);
+    int far = end <= clearEnd ? clearEnd : Math.min(slice.size(), 2 * end - index);
+    if (end <= clearEnd
+        || !inSomeOrder(
+            IntStream.range(index, far).boxed().toList(),
+            index + 1,
+            after.own(),
+            line -> fails(line) || frame.overflowed())) {
+      clearEnds.put(after.own().keyAt(index + 1), far);
+      return false;
+    }
+    List<Integer> added = new ArrayList<>(List.of(index));
+    for (int i = index + 1; i < end; i++) {
+      Scenario next = isNear(i, event) ? steps.asRows(after, slice.get(i)) : after;
+      if (next.hasFailed() ? !next.own().resembles(after.own()) : !next.own().isLive()) {
+        break;
+      } else if (!next.hasFailed() && isNear(i, event) && addsSomething(i, after.own())) {
+        added.add(i);
+        after = next;
+      }
+    }
+    return added.size() > 1 && inSomeOrder(added, end, after.own(), Margins::fails);
+  }
+
+  /**
+   * Whether one of some events may have an outcome, after any of the sums among the others.
+   *
+   * @param firstLater the instance has the amounts of the events before this one
+   */
+  private boolean inSomeOrder(
+      List<Integer> events, int firstLater, InstanceState met, Predicate<@Nullable Line> outcome) {
     try {
-      if (!steps.commutation.isSum(event.trigger(), before.stateMet()) || after.hasFailed() || after.own().variables() == null || !after.own().isLive() || isClear(index, end, after.own())) {
-        return false;
-      }
-      List<Integer> added = new ArrayList<>(List.of(index));
-      for (int i = index + 1; i < end; i++) {
-        Scenario next = isNear(i, event) ? steps.asRows(after, slice.get(i)) : after;
-        if (next.hasFailed() ? !next.own().resembles(after.own()) : !next.own().isLive()) {
-          break;
-        } else if (!next.hasFailed() && isNear(i, event) && addsSomething(i, after.own())) {
-          added.add(i);
-          after = next;
-        }
-      }
-      InstanceState last = after.own();
-      Box box = new Box(new long[declared.count()], new long[declared.count()]);
-      added.forEach(i -> box.include(amounts(i, last), -1));
-      return added.size() > 1 && added.stream().anyMatch(i -> !slice.get(i).isLost() && failsWithout(i, last, box));
+      Box all = new Box(new long[declared.count()], new long[declared.count()]);
+      events.stream()
+          .filter(i -> addsSomething(i, met))
+          .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
+      return events.stream()
+          .anyMatch(i -> {
+            Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
+            return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
+                && !slice.get(i).isLost()
+                && atAnyCorner(slice.get(i), met, new long[0], box, outcome);
+          });
     } catch (ArithmeticException overflow) {
       return true;
     }
-  }
-
-  /** Whether a sum fails if its own amounts, and any others that a box takes out, are missing. */
-  private boolean failsWithout(int index, InstanceState last, Box all) {
-    long[] amounts = amounts(index, last);
-    Box box = new Box(all.low.clone(), all.high.clone());
-    Arrays.setAll(box.low, v -> all.low[v] - Math.min(0, amounts[v]));
-    Arrays.setAll(box.high, v -> all.high[v] - Math.max(0, amounts[v]));
-    return atAnyCorner(slice.get(index), last, new long[0], box, Margins::fails);
-  }
-
-  /** Whether some events are far from failing. Twice as many are tried, which serves later calls. */
-  private boolean isClear(int index, int end, InstanceState met) {
-    met.load(frame, declared);
-    long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();
-    Clearance known = clearance;
-    if (end > known.end
-        || met.state() != known.state
-        || IntStream.range(0, totals.length).anyMatch(v -> !declared.isText(v) && Math.abs((double) totals[v] - known.totals[v]) > known.reach[v])) {
-      int far = Math.min(slice.size(), 2 * end - index);
-      List<Integer> events = IntStream.range(index, far).boxed().toList();
-      long[] reach = reach(events, met);
-      if (anyWithin(events, met, reach, line -> fails(line) || frame.overflowed())) {
-        return false;
-      }
-      clearance = new Clearance(far, met.state(), totals, reach);
-    }
-    return true;
-  }
-
-  /** By variable, the size of all the amounts of the sums among some events. */
-  private long[] reach(List<Integer> events, InstanceState met) {
-    Box box = new Box(new long[declared.count()], new long[declared.count()]);
-    events.stream().filter(i -> addsSomething(i, met)).forEach(i -> box.include(amounts(i, met), 1));
-    Arrays.setAll(box.high, v -> Math.subtractExact(box.high[v], box.low[v]));
-    return box.high;
-  }
-
-  /** Whether one of some events has an outcome, if each total may be off by twice a reach. */
-  private boolean anyWithin(List<Integer> events, InstanceState met, long[] reach, Predicate<@Nullable Line> outcome) {
-    Box box = new Box(new long[reach.length], new long[reach.length]);
-    box.include(reach, 2);
-    box.include(reach, -2);
-    return events.stream().map(slice::get).anyMatch(event -> !event.isLost() && atAnyCorner(event, met, new long[0], box, outcome));
-  }
-
-  private boolean overflows(int index, InstanceState met) {
-    SliceEvent event = slice.get(index);
-    return steps.commutation.mayFreezeUntried(event.trigger()) && steps.overflows(event, met);
   }
 
   /** Up to so many of the wanted events that are not known to come before or after one. */
@@ -508,24 +483,23 @@ final class Margins {
 
   private boolean failsThroughout(SliceEvent event, InstanceState met, long[] shift, Box box) {
     Set<Line> taken = new HashSet<>();
-    return !atAnyCorner(event, met, shift, box, line -> !fails(line) || (taken.add(line) && taken.size() > 1));
+    return !atAnyCorner(
+        event, met, shift, box, line -> !fails(line) || (taken.add(line) && taken.size() > 1));
   }
 
-  /** Whether an event has an outcome at some corner of a box, or there are too many to try. */
+  /** Whether an event has an outcome at some corner of a box. Too many totals move in step. */
   private boolean atAnyCorner(SliceEvent event, InstanceState met, long[] shift, Box box, Predicate<@Nullable Line> outcome) {
-    int[] totals =
-        IntStream.range(0, box.low.length).filter(i -> box.low[i] != box.high[i]).toArray();
-    for (int corner = 0; totals.length <= MOST_TOTALS && corner < 1 << totals.length; corner++) {
+    int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
+    for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
       long[] at = Arrays.copyOf(shift, box.low.length);
-      Arrays.setAll(at, v -> Math.addExact(at[v], box.low[v]));
-      for (int i = 0; i < totals.length; i++) {
-        at[totals[i]] += (corner >>> i & 1) * (box.high[totals[i]] - box.low[totals[i]]);
+      for (int i = 0, total = 0; i < at.length; i++) {
+        at[i] += box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0 ? box.high[i] : box.low[i];
       }
       if (outcome.test(line(event, met, at, 0))) {
         return true;
       }
     }
-    return totals.length > MOST_TOTALS;
+    return totals > MOST_TOTALS && outcome.test(null);
   }
 
   private static boolean fails(@Nullable Line line) {

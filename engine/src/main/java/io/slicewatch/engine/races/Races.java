@@ -436,7 +436,9 @@ public final class Races implements Lookahead, VerdictSink {
     return true;
   }
 
-  /** Hears of a step with large numbers, named as its violation would be, before its row changes. */
+  /**
+   * Hears of a step with large numbers, named as its violation would be, before its row changes.
+   */
   public void weighLargeStep(int rule, Binding binding, VerdictId step, long timeNs) {
     if (hasSeenErrors && rule < judges.length && judges[rule] != null) {
       judges[rule].weighLargeStep(ofRule(rule), binding, step, timeNs);

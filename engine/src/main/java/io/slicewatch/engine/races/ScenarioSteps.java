@@ -44,7 +44,7 @@ final class ScenarioSteps {
   private final Glimpse glimpse;
   private final BitSet storingInPlace;
   private final boolean storesTimes;
-  private final boolean computesDurations;
+  private final boolean keepsErrors;
 
   /** The triggers that can start a deadline from an older step's time. */
   private final BitSet startingFromOld;
@@ -65,7 +65,7 @@ final class ScenarioSteps {
     this.storingInPlace = StoredTimes.storingInPlace(rule.written());
     this.startingFromOld = StoredTimes.startingFromOld(rule.written());
     this.storesTimes = rule.written().storesTimes();
-    this.computesDurations = StoredTimes.computesDurations(rule.written());
+    this.keepsErrors = StoredTimes.keepsErrors(rule.written());
     this.frame = glimpse.frame;
     frame.fresh(declared);
     this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
@@ -161,7 +161,7 @@ final class ScenarioSteps {
 
   /** How far the time from an earlier step, which a variable holds, to an event may be off. */
   long elapsedErrorNs(InstanceState met, SliceEvent event, int level) {
-    long heldNs = computesDurations ? met.storedErrorNs() : 0;
+    long heldNs = keepsErrors ? met.storedErrorNs() : 0;
     long usualNs = event.errorNs() + met.storedErrorNs() == 0 ? 0 : StoredTimes.USUAL_ERROR_NS;
     return event.errorNs() + Math.max(Math.max(usualNs, heldNs), event.met().errorNs(level));
   }
@@ -169,7 +169,9 @@ final class ScenarioSteps {
   /** What an instance keeps of a step's error. With fixed durations, only whether there was one. */
   private int held(long errorNs) {
     long mostNs = Protocol.MAX_ERROR_NS;
-    return !storesTimes || errorNs == 0 ? 0 : (int) (computesDurations ? Math.min(errorNs, mostNs) : mostNs);
+    return !storesTimes || errorNs == 0
+        ? 0
+        : (int) (keepsErrors ? Math.min(errorNs, mostNs) : mostNs);
   }
 
   /** Whether the error in its time could make an event take another line, or move a deadline. */
@@ -183,8 +185,7 @@ final class ScenarioSteps {
 
   /** The error of a deadline that an event starts from a less exact time, or else 0. */
   private int startErrorNs(Scenario met, SliceEvent event, int level) {
-    int mostNs = computesDurations ? Integer.MAX_VALUE : StoredTimes.LEAST_ERROR_NS;
-    int heldNs = Math.min(mostNs, met.original(level).storedErrorNs());
+    int heldNs = met.original(level).storedErrorNs();
     return heldNs > event.errorNs() && startingFromOld.get(event.trigger()) ? heldNs : 0;
   }
 
@@ -214,7 +215,7 @@ final class ScenarioSteps {
         met,
         event,
         level ->
-            new Moment(event.timeNs(), event.timerStart(level), event.span())
+            new Moment(event.timeNs(), event.timerStart(), event.span())
                 .widenedTo(startErrorNs(scenario, event, level)));
   }
 
@@ -354,7 +355,10 @@ final class ScenarioSteps {
       return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
     }
     boolean isKnown = knowsVariables || overwritesAll(line);
-    long errorNs = moment.isOpen() ? Long.MAX_VALUE : (moment.possible().lastNs() - moment.possible().firstNs() + 1) / 2;
+    long errorNs =
+        moment.isOpen()
+            ? Long.MAX_VALUE
+            : (moment.possible().lastNs() - moment.possible().firstNs() + 1) / 2;
     int heldNs = held(Math.max(before.storedErrorNs(), errorNs));
     byte[] variables =
         isKnown && line.sets()

@@ -73,13 +73,8 @@ record SliceEvent(
     return ErrorGrade.errorNs(ErrorGrade.of((int) widestNs));
   }
 
-  /** When a timer that this event starts at a level counts from. */
-  Span timerStart(int level) {
-    return Span.around(timeNs, Math.max(errorNs(), met.inTimerNs(level)));
-  }
-
   /** When a timer that this event starts counts from, as far as a row can tell. */
-  Span timerStartInRow() {
+  Span timerStart() {
     return Span.around(timeNs, errorNs());
   }
 

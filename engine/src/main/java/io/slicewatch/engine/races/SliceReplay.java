@@ -265,7 +265,6 @@ final class SliceReplay {
     reachedNs = Math.max(reachedNs, span.lastNs());
     if (doubt == null
         && group.size() == 1
-        && first.timerStart(StoredErrors.OWN).equals(first.timerStartInRow())
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.

@@ -11,10 +11,9 @@ import java.util.List;
  * it works out only in the stretches in which it is replayed.
  *
  * @param byLevel the last stands for the deeper levels too
- * @param startsTimer whether a timer that the event starts may count from such a time
  */
-record StoredErrors(List<Integer> byLevel, boolean startsTimer) {
-  static final StoredErrors NONE = new StoredErrors(List.of(0), false);
+record StoredErrors(List<Integer> byLevel) {
+  static final StoredErrors NONE = new StoredErrors(List.of(0));
 
   /** Stands for the level of a binding's own instance. */
   static final int OWN = Integer.MAX_VALUE;
@@ -23,16 +22,14 @@ record StoredErrors(List<Integer> byLevel, boolean startsTimer) {
     return byLevel.get(Math.min(level, byLevel.size() - 1));
   }
 
-  int inTimerNs(int level) {
-    return startsTimer ? errorNs(level) : 0;
-  }
-
   void write(ByteWriter out) {
     out.writeAll(byLevel, (errorNs, to) -> to.writeVarint(errorNs));
-    out.writeByte(startsTimer ? 1 : 0);
+    out.writeByte(0);
   }
 
   static StoredErrors read(ByteReader in) {
-    return new StoredErrors(in.readAll(ByteReader::readCount), in.readByte() != 0);
+    StoredErrors errors = new StoredErrors(in.readAll(ByteReader::readCount));
+    in.skip(1); // A flag that is no longer used.
+    return errors;
   }
 }

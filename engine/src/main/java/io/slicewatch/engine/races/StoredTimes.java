@@ -34,11 +34,10 @@ import java.util.stream.Stream;
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every inexact event allows for. A worse
  * one is remembered for as long as the rule's durations add up to. An exact event learns of usual
- * errors from the instance. If a duration is computed, any event learns of any error from there.
+ * errors from the instance. If a duration or a deadline is computed, any event learns of any error from there.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
-  static final int LEAST_ERROR_NS = ErrorGrade.errorNs(ErrorGrade.of(1));
 
   private static final long DAY_NS = 86_400_000_000_000L;
 
@@ -50,12 +49,9 @@ final class StoredTimes {
   private final BitSet startingFromOld;
 
   private final long memoryNs;
-  private final boolean computesDurations;
+  private final boolean keepsErrors;
 
   private final BitSet storingInPlace;
-
-  /** An error up to this one is not remembered. */
-  private final int unnotedErrorNs;
 
   /** Whether a state can be entered with a deadline that counts from an earlier step's time. */
   private final boolean decidesDeadlines;
@@ -72,10 +68,8 @@ final class StoredTimes {
     List<Transition> lines = text.states().stream().flatMap(s -> s.on().stream()).toList();
     this.startingFromOld = startingFromOld(text);
     this.decidesDeadlines = decidesDeadlines(text);
-    this.computesDurations = computesDurations(text);
+    this.keepsErrors = keepsErrors(text);
     this.storingInPlace = storingInPlace(text);
-    // A deadline allows only for the error of the event that starts it.
-    this.unnotedErrorNs = computesDurations ? Integer.MAX_VALUE : decidesDeadlines ? LEAST_ERROR_NS : USUAL_ERROR_NS;
     long totalNs =
         parts(text).stream()
             .filter(StoredTimes::isDuration)
@@ -87,7 +81,7 @@ final class StoredTimes {
         timed.stream().flatMap(state -> state.after().stream()).anyMatch(Transition::storesTime);
     long spanNs = timersStore ? Times.plus(totalNs, waitsNs(timed)) : totalNs;
     this.memoryNs =
-        Math.max(computesDurations ? DAY_NS : 0, Times.plus(spanNs, 2 * Protocol.MAX_ERROR_NS));
+        Math.max(keepsErrors ? DAY_NS : 0, Times.plus(spanNs, 2 * Protocol.MAX_ERROR_NS));
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
     for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
       boolean startsTimer = line.target() >= 0 && timed.contains(text.states().get(line.target()));
@@ -180,38 +174,52 @@ final class StoredTimes {
 
   private static List<Expr> parts(Rule text) {
     List<Expr> parts = new ArrayList<>();
-    text.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    text.states()
+        .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
     text.states().forEach(state -> parts.addAll(deadlineOf(state)));
     return parts;
   }
 
-  /** Whether a stored time may count for longer than the written durations add up to. */
-  static boolean computesDurations(Rule text) {
+  /** Whether a stored time starts a deadline, or may outlast the sum of the written durations. */
+  static boolean keepsErrors(Rule text) {
     List<Transition.Assignment> sets =
         text.states().stream()
             .flatMap(state -> state.transitions().stream())
             .flatMap(line -> line.assignments().stream())
             .toList();
     Set<Expr> times = new HashSet<>(Set.of(new Expr.Time()));
-    sets.forEach(_ -> sets.stream().filter(set -> Formulas.reads(set.value(), times::contains)).forEach(set -> times.add(set.variable())));
+    sets.forEach(_ ->
+        sets.stream()
+            .filter(set -> Formulas.reads(set.value(), times::contains))
+            .forEach(set -> times.add(set.variable())));
     Predicate<Expr> isStored = part -> part instanceof Expr.VariableRef && times.contains(part);
-    Predicate<Expr> isData = part -> part instanceof Expr.FieldRef || part instanceof Expr.Round || (part instanceof Expr.VariableRef && !times.contains(part))
-        || (part instanceof Expr.Binary product && product.operator() == Expr.Operator.MULTIPLY);
-    return parts(text).stream().noneMatch(StoredTimes::isDuration)
-        || sets.stream().anyMatch(set -> Expr.hasArithmetic(set.value()) && Formulas.reads(set.value(), isStored))
-        || parts(text).stream().anyMatch(part ->
-            part instanceof Expr.Binary pair && pair.left().type() != FieldType.BOOL
-                && Formulas.reads(pair, times::contains) && Formulas.reads(pair, isData));
+    Predicate<Expr> isData =
+        part ->
+            part instanceof Expr.FieldRef
+                || part instanceof Expr.Round
+                || (part instanceof Expr.VariableRef && !times.contains(part))
+                || (part instanceof Expr.Binary product
+                    && product.operator() == Expr.Operator.MULTIPLY);
+    return decidesDeadlines(text) || parts(text).stream().noneMatch(StoredTimes::isDuration)
+        || sets.stream()
+            .anyMatch(
+                set -> Expr.hasArithmetic(set.value()) && Formulas.reads(set.value(), isStored))
+        || parts(text).stream()
+            .anyMatch(part ->
+                part instanceof Expr.Binary pair
+                    && pair.left().type() != FieldType.BOOL
+                    && Formulas.reads(pair, times::contains)
+                    && Formulas.reads(pair, isData));
   }
 
   /** Whether events with an error must be {@linkplain #note noted}. */
   boolean notes(int errorNs) {
-    return errorNs > unnotedErrorNs && isNeeded();
+    return errorNs > USUAL_ERROR_NS && !keepsErrors && isNeeded();
   }
 
   /** No event after a cut meets a time that was stored before the one that this returns. */
   long oldestNs(long cutNs) {
-    return computesDurations ? Long.MIN_VALUE : Times.plus(cutNs, -memoryNs);
+    return keepsErrors ? Long.MIN_VALUE : Times.plus(cutNs, -memoryNs);
   }
 
   /**
@@ -241,7 +249,7 @@ final class StoredTimes {
   /** Takes note of an event that the rule's rows have been given, after a cut. */
   void note(Route route, EventBlock block, int event, long cutNs) {
     int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
-    if (errorNs > unnotedErrorNs && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
+    if (notes(errorNs) && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
       note(Binding.of(route, block, event), errorNs, block.timeNs(event), cutNs);
     }
   }
@@ -275,8 +283,7 @@ final class StoredTimes {
       SliceEvent event = marked.get(index);
       if (byLevel.getLast()[index] > 0) {
         List<Integer> errorsNs = byLevel.stream().map(level -> level[index]).toList();
-        boolean startsTimer = decidesDeadlines && startingFromOld.get(event.trigger());
-        marked.set(index, event.meeting(new StoredErrors(errorsNs, startsTimer)));
+        marked.set(index, event.meeting(new StoredErrors(errorsNs)));
       }
     }
     return marked;
@@ -297,7 +304,7 @@ final class StoredTimes {
         worstNs[i] =
             Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs[i];
       }
-      if (event.errorNs() > unnotedErrorNs
+      if (notes(event.errorNs())
           && storing.get(event.trigger())
           && (event.route().mask() & ~keys) == 0) {
         lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);

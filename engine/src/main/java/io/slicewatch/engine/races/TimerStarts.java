@@ -38,19 +38,14 @@ final class TimerStarts {
             family,
             new Span(
                 Math.min(later.firstNs(), event.span().firstNs()),
-                Math.min(later.lastNs(), start(event).lastNs())));
+                Math.min(later.lastNs(), event.timerStart().lastNs())));
       }
     }
   }
 
-  /** The narrowest of any level that it reaches, so that a child tries all that its parent does. */
-  private static Span start(SliceEvent event) {
-    return event.timerStart(Math.max(0, event.route().level()));
-  }
-
   /** Whether a later event may have come before all of the span that a row gives this one. */
   boolean isPreceded(int index) {
-    return laterFirstNs[index] < start(events.get(index)).firstNs();
+    return laterFirstNs[index] < events.get(index).timerStart().firstNs();
   }
 
   /** Whether this event may have come after all of the span that a row gives a later one. */

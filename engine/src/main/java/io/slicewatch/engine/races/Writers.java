@@ -69,7 +69,8 @@ final class Writers {
       }
     }
     boolean isRoughEnough =
-        margins == null || scenarios.stream().noneMatch(each -> margins.mayFailInAnotherOrder(first, each));
+        margins == null
+            || scenarios.stream().noneMatch(each -> margins.mayFailInAnotherOrder(first, each));
     return groupEnd(first, scenarios, Orders.MOST_EVENTS, isRoughEnough);
   }
 
@@ -82,9 +83,7 @@ final class Writers {
       }
       // Once an event may come after a racer, the state that it meets is no longer known.
       boolean isAlone =
-          member == first
-              && lastRacer(first, limit, scenarios, scenarios, isRoughEnough)
-                  == first;
+          member == first && lastRacer(first, limit, scenarios, scenarios, isRoughEnough) == first;
       if (!isAlone && end <= limit) {
         int last = lastRacer(member, limit, scenarios, List.of(), false);
         if (events.get(last).timeNs() > horizonNs) {

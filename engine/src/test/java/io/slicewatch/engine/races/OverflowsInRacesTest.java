@@ -166,7 +166,8 @@ final class OverflowsInRacesTest extends StampedScenarios {
     emit(1002, 5, "b", "test", -10);
     emit(2000, 5, "a", "use");
 
-    assertThat(failures(withSum("if v * 1000 < 0 set v = v + n fail \"low\" on test set v = v + n")))
+    assertThat(
+            failures(withSum("if v * 1000 < 0 set v = v + n fail \"low\" on test set v = v + n")))
         .containsExactly("suspect 2000");
   }
 
