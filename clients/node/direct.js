@@ -4,15 +4,14 @@
 
 const crypto = require('node:crypto');
 const path = require('node:path');
-const { MessageChannel, Worker, receiveMessageOnPort } = require('node:worker_threads');
+const { MessageChannel, Worker, isMainThread, receiveMessageOnPort } = require('node:worker_threads');
 const { parseAddresses, readCredentials } = require('./cluster');
-const { WORDS, sizeOf } = require('./shared');
-
-const FIRST_ANSWER_WAIT_MS = 2000;
+const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf } = require('./shared');
+const { OwnNote, folderName } = require('./unheard');
 
 /** One incarnation of a source. */
 class DirectSpool {
-  constructor({ bufferBytes, warn, ...settings }) {
+  constructor({ bufferBytes, warn, ...settings }, folder) {
     // It travels as a JSON number.
     this.incarnation = crypto.randomBytes(8).readBigUInt64BE() >> 11n;
     this.types = new Set(settings.events);
@@ -26,7 +25,14 @@ class DirectSpool {
     const { port1, port2: port } = new MessageChannel();
     this.port = port1.on('message', (news) => this.hear(news));
     this.port.unref();
-    const workerData = { ...settings, incarnation: Number(this.incarnation), words: this.words, port };
+    try {
+      const shared = folder.subfolder(folderName(settings.seeds, settings.credentials));
+      this.note = new OwnNote(shared, this.incarnation, settings.source, settings.events);
+    } catch {
+      // An emitter without an agent also runs where no folder can be written.
+    }
+    const own = { incarnation: Number(this.incarnation), notesFolder: this.note?.folder, isChild: !isMainThread };
+    const workerData = { ...settings, ...own, words: this.words, port };
     new Worker(path.join(__dirname, 'relay.js'), { workerData, transferList: [port], execArgv: [] })
       .on('error', (error) => this.hear({ problem: `has lost the thread that sends: ${error.message}` }))
       .unref();
@@ -44,6 +50,9 @@ class DirectSpool {
   }
 
   append(momentNs, timeNs, json) {
+    if (!this.isWatched()) {
+      this.note?.cover(momentNs);
+    }
     if (this.writtenBytes - Atomics.load(this.words, WORDS.sentBytes) >= this.bufferBytes) {
       return false;
     }
@@ -104,7 +113,7 @@ function directSpools(cluster, credentials, settings) {
   }
   const offset = new BigInt64Array(new SharedArrayBuffer(8));
   offset[0] = BigInt(Date.now()) * 1000000n - process.hrtime.bigint();
-  return () => new DirectSpool({ ...settings, seeds, credentials: file, offset });
+  return (folder) => new DirectSpool({ ...settings, seeds, credentials: file, offset }, folder);
 }
 
 module.exports = { directSpools };

@@ -118,10 +118,10 @@ class Emitter {
     return !problem;
   }
 
-  /** A worker often ends with no exit listener, and only a watched source's loss is a gap. */
+  /** A worker often ends with no exit listener, and perhaps with no emitter to tell of it. */
   _waitIfUnwatched() {
     if (this._spool && !this._spool.isWatched() && !this._spool.waitForFirstAnswer()) {
-      this._warn('is not watched yet, so events that this worker leaves unsent are no gap', warnAtOnce);
+      this._warn('is not watched yet, so a kill is a gap only if another emitter tells', warnAtOnce);
     }
   }
 

@@ -6,11 +6,14 @@ const os = require('node:os');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { receiveMessageOnPort, workerData } = require('node:worker_threads');
 const { Caller, span } = require('./cluster');
-const { WORDS, sizeOf } = require('./shared');
+const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf } = require('./shared');
 const { latest } = require('./tags');
+const { OthersNotes } = require('./unheard');
 
 const PROMISE_EVERY_MS = 200;
 const RETRY_PAUSE_MS = 100;
+// How long a live emitter on this host may go unheard while this one is answered.
+const UNHEARD_WAIT_MS = 20000;
 const BATCH_BYTES = 256 << 10;
 // The most that a tag may put an event ahead, and the widest error bound that is no gap.
 const SECOND_NS = 1000000000n;
@@ -19,7 +22,7 @@ const SHARED_ERROR_NS = 5000000n;
 const WIDE_READING_NS = 250000000n;
 const MOST_READINGS = 8;
 
-const { source, incarnation, events, seeds, credentials, offset, words, port } = workerData;
+const { source, incarnation, events, seeds, credentials, offset, words, port, notesFolder, isChild } = workerData;
 
 /** Writes JSON in which a BigInt keeps all its digits. */
 function exactly(value) {
@@ -50,7 +53,9 @@ class Relay {
   position = 0;
   promiseNs = 0n;
   collectedNs = 0n;
+  closedNs = 0n;
   problem = '';
+  notes = notesFolder ? new OthersNotes(notesFolder, incarnation) : null;
 
   async run() {
     // A thread's first call is slow, and so says little of the time.
@@ -72,14 +77,40 @@ class Relay {
     const { records, errorNs, size } = this.takeBatch();
     const [next] = this.backlog;
     const restAfterNs = next ? span(next.readings, next.momentNs)[0] - 1n : allAfterNs;
-    this.promiseNs = latest(this.promiseNs, restAfterNs < allAfterNs ? restAfterNs : allAfterNs);
-    const closes = isClosed && !next;
+    if (isClosed) {
+      this.closedNs ||= this.collectedNs;
+    }
+    // A main thread is often the last that could tell of its workers, so its close waits.
+    const isLast = isClosed && !isChild;
+    const patienceMs = isLast ? FIRST_ANSWER_WAIT_MS : UNHEARD_WAIT_MS;
+    const awaited = (await this.notes?.settle(patienceMs, (loss) => this.tellOf(loss))) ?? [];
+    const limits = [allAfterNs, restAfterNs, ...awaited.map((momentNs) => this.spanOf(momentNs)[0] - 1n)];
+    this.promiseNs = latest(this.promiseNs, limits.reduce((a, b) => (a < b ? a : b)));
+    const lingers = isLast && awaited.some((momentNs) => momentNs < this.closedNs);
+    const closes = isClosed && !next && !lingers;
     await this.deliver({ records, losses }, errorNs, closes);
+    this.notes?.removeOwn();
     Atomics.add(words, WORDS.sentBytes, BigInt(size));
     this.report('');
     Atomics.store(words, WORDS.watched, 1n);
     Atomics.notify(words, WORDS.watched);
+    if (lingers && !next) {
+      await sleep(RETRY_PAUSE_MS);
+    }
     return closes;
+  }
+
+  spanOf(momentNs) {
+    return span([this.reading, this.reading], momentNs);
+  }
+
+  /** Opens and closes a source of the other's name and types, which has only that gap. */
+  async tellOf(loss) {
+    const log = { ...this.log, name: loss.source, incarnation: loss.incarnation, types: loss.types };
+    const fromNs = latest(0n, this.spanOf(loss.firstNs)[0]);
+    const losses = [{ cause: 'DIED', fromNs, untilNs: this.spanOf(loss.lastNs)[1] + SECOND_NS }];
+    const header = { log, from: 0, next: 0, errorNs: 0, promiseNs: 0, mostImpliedNs: 0, losses, closes: true };
+    await this.untilAnswered(() => this.caller.relay(encode(header, [])));
   }
 
   /** Takes what has been emitted. Gives a time that all else is after, and the drops. */

@@ -7,4 +7,7 @@ const WORDS = { firstDropNs: 0, lastDropNs: 1, closed: 2, toldNs: 3, sentBytes: 
 /** What an event takes in the buffer. */
 const sizeOf = (json) => json.length + 200;
 
-module.exports = { WORDS, sizeOf };
+/** How long a new source may take to be watched, if the cluster answers. */
+const FIRST_ANSWER_WAIT_MS = 2000;
+
+module.exports = { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf };

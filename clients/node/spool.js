@@ -201,23 +201,23 @@ class SpoolFolder {
     this.root = path.resolve(chosen || `/dev/shm/slicewatch-${process.geteuid()}`);
     this.isDefault = !chosen;
     this.settings = [source, events, bufferBytes];
-    this.makeSpool = makeSpool ?? (() => this.makeFiles());
+    this.makeSpool = makeSpool ?? (() => new Spool(this.subfolder('clients'), ...this.settings));
     this.untold = null;
   }
 
-  /** Makes a spool in the folder that the agent watches. No other user may own the default. */
-  makeFiles() {
+  /** Makes a folder in this one. No other user may own the default. */
+  subfolder(name) {
     fs.mkdirSync(this.root, { mode: 0o700, recursive: true });
     if (this.isDefault && fs.lstatSync(this.root).uid !== process.geteuid()) {
       throw new Error(`${this.root} belongs to another user. Set SLICEWATCH_SPOOL_DIR`);
     }
-    const folder = path.join(this.root, 'clients');
+    const folder = path.join(this.root, name);
     fs.mkdirSync(folder, { mode: 0o700, recursive: true });
-    return new Spool(folder, ...this.settings);
+    return folder;
   }
 
   open() {
-    const spool = this.makeSpool();
+    const spool = this.makeSpool(this);
     if (this.untold) {
       this.untold.types.forEach((event) => spool.drop(this.untold.firstNs, event));
       spool.drop(this.untold.lastNs);

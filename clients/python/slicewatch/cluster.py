@@ -54,18 +54,18 @@ class Cluster:
         self.node = self.seeds[0]
         self.offset_ns = time.time_ns() - time.monotonic_ns()
         chosen = credentials or os.environ.get("SLICEWATCH_CREDENTIALS")
-        self._credentials = Path(chosen).absolute() if chosen else None
+        self.credentials = Path(chosen).absolute() if chosen else None
         self.login()
 
     def login(self) -> tuple[str, ssl.SSLContext] | None:
         """Reads the credentials anew, so that a token can be replaced without a restart."""
-        if not self._credentials:
+        if not self.credentials:
             return None
-        text = self._credentials.read_text("ascii", "ignore")
+        text = self.credentials.read_text("ascii", "ignore")
         token = re.search(r"^token=([!-~]+)\s*$", text, re.MULTILINE)
         certificate_at = text.find("-----BEGIN CERTIFICATE-----")
         if not token or certificate_at < 0:
-            raise ValueError(f"{self._credentials} needs a line token=... and a certificate")
+            raise ValueError(f"{self.credentials} needs a line token=... and a certificate")
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Only the cluster's own certificate is trusted, and that proves more than a name does.
         context.check_hostname = False

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import re
 import secrets
@@ -13,11 +14,15 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+from . import unheard
 from .cluster import Caller, Cluster, Reading, Unanswered
+from .spool import SpoolFolder
 
 _PROMISE_EVERY_S = 0.2
 _RETRY_PAUSE_S = 0.1
 _FIRST_ANSWER_WAIT_S = 2.0
+# How long a live emitter on this host may go unheard while this one is answered.
+_UNHEARD_WAIT_S = 20.0
 _BATCH_BYTES = 256 << 10
 # What an event takes in the buffer, beside its JSON.
 _OVERHEAD_BYTES = 200
@@ -37,6 +42,19 @@ class _Event(NamedTuple):
     json: bytes
 
 
+def _header(source: str, incarnation: int, types: list[str]) -> dict[str, object]:
+    """Gives that of a first batch, which has no events and promises nothing."""
+    log = {"name": source, "incarnation": incarnation, "types": types, "delayNs": 0}
+    zeros = dict.fromkeys(("from", "next", "errorNs", "promiseNs", "mostImpliedNs"), 0)
+    return {"log": {**log, "host": socket.gethostname()}, **zeros}
+
+
+def _encode(header: dict[str, object], records: list[tuple[int, bytes]]) -> bytes:
+    text = json.dumps(header).encode()
+    events = b"".join(struct.pack(">qi", ns, len(event)) + event for ns, event in records)
+    return struct.pack(">i", len(text)) + text + events
+
+
 class DirectSpool:
     """One incarnation of a source. Each field has one writer, so no signal can find a lock held."""
 
@@ -47,6 +65,8 @@ class DirectSpool:
         events: list[str],
         buffer_bytes: int,
         warn: Callable[[str], None],
+        folder: SpoolFolder,
+        is_child: Callable[[], bool],
     ):
         self.incarnation = secrets.randbits(63)
         self.cluster = cluster
@@ -59,6 +79,14 @@ class DirectSpool:
         self._buffer_bytes = buffer_bytes
         self._written_bytes = 0
         self._answer_due_s = time.monotonic() + _FIRST_ANSWER_WAIT_S
+        self.is_child = is_child
+        self._note: unheard.OwnNote | None = None
+        self.notes: unheard.OthersNotes | None = None
+        # An emitter without an agent also runs where no folder can be written.
+        with contextlib.suppress(OSError):
+            shared = folder.subfolder(unheard.folder_name(cluster.seeds, cluster.credentials))
+            self._note = unheard.OwnNote(shared, self.incarnation, source, self.types)
+            self.notes = unheard.OthersNotes(shared, self.incarnation)
         self._relay = _Relay(self)
         self._thread = threading.Thread(target=self._relay.run, name="slicewatch", daemon=True)
         try:
@@ -74,6 +102,8 @@ class DirectSpool:
         return moment_ns + self.cluster.offset_ns
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
+        if self._note and not self.is_watched():
+            self._note.cover(moment_ns)
         if self._written_bytes - self._relay.sent_bytes >= self._buffer_bytes:
             return False
         self._written_bytes += len(event) + _OVERHEAD_BYTES
@@ -96,8 +126,8 @@ class DirectSpool:
         return self.is_watched()
 
     def problem(self) -> str:
-        unheard = "" if self.is_watched() else "has had no answer from the cluster"
-        return self._relay.problem or unheard
+        unanswered = "" if self.is_watched() else "has had no answer from the cluster"
+        return self._relay.problem or unanswered
 
     def finish(self, timeout_s: float) -> str:
         """Sends the rest and closes the source. Gives what kept it from that, if anything did."""
@@ -134,6 +164,7 @@ class _Relay:
         self._position = 0
         self._promise_ns = 0
         self._collected_ns = 0
+        self._closed_ns = 0
 
     def run(self, deadline_s: float = float("inf")) -> None:
         self._deadline_s = deadline_s
@@ -155,13 +186,40 @@ class _Relay:
         if self._backlog:
             event, before, after = self._backlog[0]
             promise_ns = min(promise_ns, before.span(after, event.moment_ns)[0] - 1)
+        if is_closed:
+            self._closed_ns = self._closed_ns or self._collected_ns
+        # A main process is often the last that could tell of its children, so its close waits.
+        is_last = is_closed and not self._spool.is_child()
+        awaited = self._settle_unheard(_FIRST_ANSWER_WAIT_S if is_last else _UNHEARD_WAIT_S)
+        promise_ns = min([promise_ns, *(self._span(moment_ns)[0] - 1 for moment_ns in awaited)])
         self._promise_ns = max(self._promise_ns, promise_ns)
-        closes = is_closed and not self._backlog
+        lingers = is_last and any(moment_ns < self._closed_ns for moment_ns in awaited)
+        closes = is_closed and not self._backlog and not lingers
         self._deliver(records, error_ns, losses, closes)
+        if self._spool.notes:
+            self._spool.notes.remove_own()
         self.sent_bytes += size
         self.is_watched = True
         self.problem = ""
         self.has_ended = closes
+        if lingers and not self._backlog:
+            time.sleep(_RETRY_PAUSE_S)
+
+    def _span(self, moment_ns: int) -> tuple[int, int]:
+        assert self._reading
+        return self._reading.span(self._reading, moment_ns)
+
+    def _settle_unheard(self, patience_s: float) -> list[int]:
+        return self._spool.notes.settle(patience_s, self._tell_of) if self._spool.notes else []
+
+    def _tell_of(self, loss: unheard.Loss) -> None:
+        """Opens and closes a source of the other's name and types, which has only that gap."""
+        from_ns = max(0, self._span(loss.first_ns)[0])
+        until_ns = self._span(loss.last_ns)[1] + _SECOND_NS
+        header = _header(loss.source, loss.incarnation, loss.types)
+        header["losses"] = [{"cause": "DIED", "fromNs": from_ns, "untilNs": until_ns}]
+        header["closes"] = True
+        self._until_answered(lambda: self._caller.relay(_encode(header, [])))
 
     def _collect(self) -> tuple[int, list[tuple[int, int]]]:
         """Takes what has been emitted. Gives a time that all else is after, and the drops."""
@@ -213,24 +271,15 @@ class _Relay:
         start, end = self._position, self._position + len(records)
         while True:
             header = {
-                "log": {
-                    "name": self._spool.source,
-                    "incarnation": self._spool.incarnation,
-                    "types": self._spool.types,
-                    "delayNs": 0,
-                    "host": socket.gethostname(),
-                },
+                **_header(self._spool.source, self._spool.incarnation, self._spool.types),
                 "from": start,
                 "next": end,
                 "errorNs": error_ns,
                 "promiseNs": self._promise_ns,
-                "mostImpliedNs": 0,
                 "losses": [{"cause": "OVERFLOW", "fromNs": a, "untilNs": b} for a, b in losses],
                 "closes": closes,
             }
-            text = json.dumps(header).encode()
-            batch = struct.pack(">i", len(text)) + text
-            batch += b"".join(struct.pack(">qi", ns, len(event)) + event for ns, event in records)
+            batch = _encode(header, records)
             try:
                 receipt = self._until_answered(lambda: self._caller.relay(batch), bool(records))
             except Unanswered as refusal:

@@ -129,7 +129,9 @@ class Emitter:
 
             def open_direct() -> DirectSpool:
                 _close_at_exit(self)
-                return direct.DirectSpool(target, source, names, buffer_bytes, self._warn)
+                return direct.DirectSpool(
+                    target, source, names, buffer_bytes, self._warn, self._folder, _is_child
+                )
 
             self._open = open_direct
         self._quiet_until_ns: dict[str, int] = {}
@@ -192,11 +194,11 @@ class Emitter:
         return not problem
 
     def _wait_if_unwatched_child(self) -> None:
-        """Children often end with no exit handler, and only a watched source's loss is a gap."""
+        """Children often end with no exit handler, and perhaps with no emitter to tell of it."""
         spool = self._spools.get(0)
         if spool and not isinstance(spool, Spool) and not spool.is_watched() and _is_child():
             if not spool.wait_for_first_answer():
-                self._warn("is not watched yet, so events that this child leaves unsent are no gap")
+                self._warn("is not watched yet, so a kill is a gap only if another emitter tells")
 
     def _spool_at(self, depth: int) -> Spool | DirectSpool:
         spool = self._spools.get(depth)

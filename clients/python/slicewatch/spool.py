@@ -47,14 +47,18 @@ class SpoolFolder:
         # The first and last moment at which each type was dropped, and no agent could be told.
         self._untold: dict[str, tuple[int, int]] = {}
 
-    def open(self) -> Spool:
-        """Makes a spool in the folder that the agent watches. No other user may own the default."""
+    def subfolder(self, name: str) -> Path:
+        """Makes a folder in this one. No other user may own the default."""
         root = self._root
         root.mkdir(mode=0o700, parents=True, exist_ok=True)
         if self._is_default and root.lstat().st_uid != os.geteuid():
             raise PermissionError(f"{root} belongs to another user. Set SLICEWATCH_SPOOL_DIR")
-        (root / "clients").mkdir(mode=0o700, exist_ok=True)
-        spool = Spool(root / "clients", self._source, self._events, self._buffer_bytes)
+        (root / name).mkdir(mode=0o700, exist_ok=True)
+        return root / name
+
+    def open(self) -> Spool:
+        """Makes a spool in the folder that the agent watches."""
+        spool = Spool(self.subfolder("clients"), self._source, self._events, self._buffer_bytes)
         for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
             spool.drop(moment_ns, event)
         self._untold = {}

@@ -48,6 +48,23 @@ const CASES = {
     assert(emitter.close(60000));
   },
 
+  async killed_child() {
+    if (!isMainThread) {
+      giveBack('lost');
+      process.removeAllListeners('exit').exit();
+    }
+    lend('lost');
+    console.log('watched');
+    await once(process.stdin, 'data');
+    await once(new Worker(__filename, { argv: process.argv.slice(2) }), 'exit');
+    console.log('killed');
+    await once(process.stdin, 'data');
+    // The gap ends 1.1 s after the worker's event.
+    await sleep(1500);
+    lend('kept');
+    assert(emitter.close(60000));
+  },
+
   async overflow() {
     lend('dropped');
     console.log('watched');

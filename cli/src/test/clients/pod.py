@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import select
+import signal
 import sys
 import time
 
@@ -71,6 +72,22 @@ def children():
 def lend_once_watched():
     assert emitter.wait_until_watched(60)
     lend("kept")
+
+
+def killed_child():
+    lend("lost")
+    print("watched", flush=True)
+    sys.stdin.readline()
+    if os.fork() == 0:
+        give_back("lost")
+        os.kill(os.getpid(), signal.SIGKILL)
+    os.wait()
+    print("killed", flush=True)
+    sys.stdin.readline()
+    # The gap ends 1.1 s after the child's event.
+    time.sleep(1.5)
+    lend("kept")
+    assert emitter.close(60)
 
 
 def overflow():

@@ -52,6 +52,7 @@ final class AgentCommand implements Callable<Integer> {
     // A signal may come while the agent starts, and the hook then waits for that to end.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onStop.join().run()));
     try {
+      BlockedSignals.exitOnNext();
       String addresses = String.join(",", cluster.endpoints());
       SpoolAgent spools =
           SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,17 @@ class ClientsInPodsTest {
   }
 
   @Test
+  void soDoesOneThatIsStoppedBeforeJavaRuns() throws IOException {
+    String job = "import slicewatch; slicewatch.Emitter('earlier', ['ping']).emit('ping', {})";
+    assertEndWell(List.of(startInPod(new ProcessBuilder("python3", "-c", job))));
+
+    Process agent = startInPod(launcherWhoseJavaIsSignalled());
+
+    assertEndWell(List.of(agent));
+    assertThat(children.outputOf(agent)).contains("closed \"earlier\"");
+  }
+
+  @Test
   void itAlsoWaitsForAJavaProcessThatThenDies() throws IOException {
     Process agent = startAgent("--drain=5m");
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -173,6 +185,31 @@ class ClientsInPodsTest {
 
   @Test
   @Order(Order.DEFAULT + 1)
+  void withoutAnAgentAChildThatIsKilledBeforeAnyAnswerIsAGap() throws IOException {
+    for (String language : List.of("py", "js")) {
+      // One at a time, or either's gap would cover the other's loss.
+      String name = "bereft-" + language;
+      Process pod = startPod(language, "killed_child", name, nodes);
+      children.awaitOutput(pod, "watched");
+
+      signalNodes("-STOP");
+      try {
+        pod.outputWriter().append('\n').flush();
+        children.awaitOutput(pod, "killed");
+      } finally {
+        signalNodes("-CONT");
+      }
+      goOn(List.of(pod));
+
+      assertEndWell(List.of(pod));
+      assertVerdicts(
+          name + "-", List.of("inconclusive " + name + "-lost", "violation " + name + "-kept"));
+    }
+    assertThat(openSources()).doesNotContain("bereft");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
   void withoutAnAgentAFullBufferIsAGap() throws IOException {
     List<Process> pods = startPods("overflow", "full", nodes);
     pods.forEach(pod -> children.awaitOutput(pod, "watched"));
@@ -191,7 +228,7 @@ class ClientsInPodsTest {
   }
 
   @Test
-  @Order(Order.DEFAULT + 2)
+  @Order(Order.DEFAULT + 3)
   void withoutAnAgentVerdictsAreExactThroughTheLossOfTheOnlyNodeThatWasNamed() throws IOException {
     List<Process> pods = startPods("steady", "direct", cluster.endpoints().getFirst());
     eventually(
@@ -260,14 +297,40 @@ class ClientsInPodsTest {
       throws IOException {
     List<Process> pods = new ArrayList<>();
     for (String language : List.of("py", "js")) {
-      String program = language.equals("py") ? "python3" : "node";
-      ProcessBuilder pod =
-          new ProcessBuilder(
-              program, "src/test/clients/pod." + language, script, name + "-" + language);
-      pod.command().addAll(List.of(sendingTo));
-      pods.add(startInPod(pod));
+      pods.add(startPod(language, script, name + "-" + language, sendingTo));
     }
     return pods;
+  }
+
+  private Process startPod(String language, String script, String source, String... sendingTo)
+      throws IOException {
+    String program = language.equals("py") ? "python3" : "node";
+    ProcessBuilder pod =
+        new ProcessBuilder(program, "src/test/clients/pod." + language, script, source);
+    pod.command().addAll(List.of(sendingTo));
+    return startInPod(pod);
+  }
+
+  /** Lays out the release's launcher, with a JDK that gets SIGTERM before its JVM starts. */
+  private static ProcessBuilder launcherWhoseJavaIsSignalled() throws IOException {
+    Path home = Files.createDirectories(folder.resolve("release"));
+    Processes.run(new ProcessBuilder("cp", "-r", "src/main/dist/.", home.toString()), "").outIfOk();
+    Path jdk = Path.of(System.getProperty("java.home"));
+    Files.copy(jdk.resolve("release"), home.resolve("release"));
+    Path java = home.resolve("bin/java");
+    Files.writeString(
+        java,
+        """
+        #!/usr/bin/env bash
+        kill -TERM $$
+        exec '%s/bin/java' "${@/*lib\\/\\*/$CLASSPATH}"
+        """
+            .formatted(jdk));
+    assertThat(java.toFile().setExecutable(true)).isTrue();
+    ProcessBuilder launcher = new ProcessBuilder("bash", home + "/bin/slicewatch", "agent");
+    launcher.environment().put("JAVA_HOME", home.toString());
+    launcher.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return launcher;
   }
 
   private Process startInPod(ProcessBuilder builder) throws IOException {
