@@ -95,7 +95,9 @@ final class Intake {
       return;
     }
     source.frames++;
-    source.isBackWithoutNews = false;
+    if (source.isBackWithoutNews) {
+      draft.note(new Note.BackWithoutNews(source.ref(), false));
+    }
     if (frame.firstSequence() > source.nextSequence) {
       // Frames under way at backpressure skip ahead. At any other time the emitter is waiting for
       // an acknowledgement that can never come, so it is told where to go on from.

@@ -75,5 +75,6 @@ record LaneHead(
       @Nullable Long bookmark,
       @Nullable List<EventSchema> logged,
       @JsonInclude(Include.NON_DEFAULT) boolean paused,
+      @JsonInclude(Include.NON_DEFAULT) boolean backWithoutNews,
       @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
 }

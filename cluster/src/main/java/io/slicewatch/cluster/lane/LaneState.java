@@ -388,6 +388,7 @@ final class LaneState implements RecordSink {
       case Note.Obsolete _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
+      case Note.BackWithoutNews back -> source(back.ref()).isBackWithoutNews = back.isSo();
       case Note.Paused paused -> source(paused.ref()).isPaused = paused.isPaused();
       case Note.AwaitedOnAll all -> source(all.ref()).allTypes = all.types();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
@@ -499,6 +500,7 @@ final class LaneState implements RecordSink {
               s.bookmark,
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
               s.isPaused,
+              s.isBackWithoutNews,
               s.allTypes));
     }
     return new LaneHead(
@@ -573,6 +575,7 @@ final class LaneState implements RecordSink {
       source.listing = s.listing();
       source.bookmark = s.bookmark();
       source.isPaused = s.paused();
+      source.isBackWithoutNews = s.backWithoutNews();
       source.allTypes = s.allTypes();
       source.firstSequence = s.first();
       source.nextSequence = s.next();

@@ -41,7 +41,8 @@ sealed interface Note {
           PostGap.class,
           Paused.class,
           AwaitedOnAll.class,
-          SenderDelay.class);
+          SenderDelay.class,
+          BackWithoutNews.class);
 
   /**
    * A source's first contact.
@@ -171,6 +172,9 @@ sealed interface Note {
 
   /** Whether a source whose gap is still open has been heard again, and so is awaited. */
   record Returned(int ref, boolean isBack) implements Note {}
+
+  /** Whether a source that was retired has said hello again, but has sent no frame since. */
+  record BackWithoutNews(int ref, boolean isSo) implements Note {}
 
   /** Whether a bridge waits for a successor. See {@link Bridges}. */
   record Paused(int ref, boolean isPaused) implements Note {}

@@ -166,7 +166,7 @@ final class Registry {
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
-      source.isBackWithoutNews = true;
+      draft.note(new Note.BackWithoutNews(source.ref(), true));
     } else {
       return source;
     }

@@ -49,6 +49,9 @@ final class Source {
   /** See {@link Note.Returned}. */
   boolean isBack;
 
+  /** See {@link Note.BackWithoutNews}. */
+  boolean isBackWithoutNews;
+
   /** Whether it is a bridge that waits for a successor. */
   boolean isPaused;
 
@@ -105,9 +108,6 @@ final class Source {
 
   /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
   long missingFromNs;
-
-  /** It was retired, and has said hello in this term, but has sent no frame since. */
-  boolean isBackWithoutNews;
 
   /**
    * If the lane has lost its end while it awaited this source: how far shards had judged. What it

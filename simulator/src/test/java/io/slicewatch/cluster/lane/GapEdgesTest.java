@@ -11,6 +11,8 @@ import io.slicewatch.wire.Request;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gap that starts behind what has been judged withdraws violations, so none does needlessly. */
 class GapEdgesTest {
@@ -18,8 +20,9 @@ class GapEdgesTest {
 
   private final LaneRig rig = new LaneRig();
 
-  @Test
-  void aSpoolThatIsFoundAfterItsRetirementAddsNoGap() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpoolThatIsFoundAfterItsRetirementAddsNoGap(boolean failsOver) {
     LaneRig.Sender shop = rig.sender("shop", "tick");
     shop.keepUp(0, 1000);
     retire();
@@ -27,19 +30,28 @@ class GapEdgesTest {
 
     shop.reconnect(1);
     rig.run(200);
+    if (failsOver) {
+      rig.failOver(100);
+      shop.reconnect(1);
+    }
     shop.close(0, Request.Ending.UNKNOWN_TAIL);
     rig.run(200);
 
     assertThat(rig.notices).hasSize(notices);
   }
 
-  @Test
-  void aRetiredSourceThatRanAgainIsAGapWhenItsHostDies() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetiredSourceThatRanAgainIsAGapWhenItsHostDies(boolean failsOver) {
     LaneRig.Sender shop = rig.sender("shop", "tick");
     shop.keepUp(0, 1000);
     retire();
     shop.reconnect(rig.nowNs());
     shop.keepUp(0, 1000);
+    if (failsOver) {
+      rig.failOver(100);
+      shop.reconnect(1);
+    }
     int notices = rig.notices.size();
 
     shop.close(0, Request.Ending.UNKNOWN_TAIL);
