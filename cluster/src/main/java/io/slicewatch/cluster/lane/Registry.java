@@ -166,7 +166,9 @@ final class Registry {
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
-      draft.note(new Note.BackWithoutNews(source.ref(), true));
+      if (source.ref() >= 0) {
+        draft.note(new Note.BackWithoutNews(source.ref(), true));
+      }
     } else {
       return source;
     }
