@@ -110,6 +110,9 @@ class UpAndNodeTest {
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
         // The gap reaches back to the outage, so it may by now have withdrawn "after".
         .filteredOn(verdict -> !verdict.path("withdraws").equals(all.getLast().path("id")))
+        .filteredOn(verdict ->
+            !(verdict.has("suspect")
+                && verdict.path("evidence").equals(all.getLast().path("evidence"))))
         .map(verdict ->
             verdict.at("/binding/account").asString()
                 + " "

@@ -118,10 +118,24 @@ public final class Fleet {
 
   /** Returns the withdrawals that a cluster would add to the verdicts of {@link #run}. */
   public List<Verdict> withdrawals(List<Verdict> stored) {
+    return reviews(stored).stream().filter(verdict -> verdict.withdraws() != null).toList();
+  }
+
+  /** Returns the verdicts less those that are withdrawn, and with the suspects in their place. */
+  public List<Verdict> standing(List<Verdict> stored) {
+    List<Verdict> reviews = reviews(stored);
+    return Stream.concat(stored.stream(), reviews.stream())
+        .filter(verdict -> verdict.withdraws() == null)
+        .filter(
+            verdict -> reviews.stream().noneMatch(each -> verdict.id().equals(each.withdraws())))
+        .toList();
+  }
+
+  private List<Verdict> reviews(List<Verdict> stored) {
     Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews));
     return stored.stream()
         .filter(withdrawer::wantsLike)
-        .flatMap(verdict -> Stream.ofNullable(withdrawer.review(verdict)))
+        .flatMap(verdict -> withdrawer.review(verdict).stream())
         .toList();
   }
 

@@ -144,6 +144,10 @@ class WithdrawalsTest {
     assertThat(withdrawals).extracting(Verdict::withdraws).containsExactly(violation.id());
     assertThat(withdrawals.getFirst().binding()).isEqualTo(violation.binding());
     assertThat(subscriber.verdicts()).containsSubsequence(violation, withdrawals.getFirst());
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.suspect() && verdict.timeNs() == violation.timeNs())
+        .extracting(Verdict::binding)
+        .containsExactly(violation.binding());
   }
 
   private AtomicBoolean whenSent(Class<?> type) {

@@ -10,7 +10,6 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import java.util.ArrayList;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The copy that gets the news is one that reported those violations, so it first waits until its
  * own verdicts are stored. News stays here, and in checkpoints, until its search has ended. A
- * search may thus run twice, and on both twins, and the log stores each withdrawal once by its ID.
- * One search serves all the news that came during the one before.
+ * search may thus run twice, and on both twins, and the log stores each verdict once by its ID. One
+ * search serves all the news that came during the one before.
  */
 final class Withdrawals {
   /** Starts a checkpoint's chunk of news, and no batch of verdicts. */
@@ -105,10 +104,7 @@ final class Withdrawals {
   private void review(byte[] batch, Search now) {
     for (VerdictBatch stored = new VerdictBatch(batch); stored.next(); ) {
       if (stored.timeNs() >= now.question.timeNs() && now.withdrawer.wantsLike(stored.model())) {
-        Verdict withdrawal = now.withdrawer.review(stored.verdict());
-        if (withdrawal != null) {
-          home.publisher.publish(withdrawal);
-        }
+        now.withdrawer.review(stored.verdict()).forEach(home.publisher::publish);
       }
     }
   }

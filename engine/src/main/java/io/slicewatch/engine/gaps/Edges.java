@@ -355,7 +355,7 @@ final class Edges {
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs)
-            ? saving(timeNs, Math.max(startNs(binding), latestInAnyOrderNs(binding, step)))
+            ? saving(timeNs, latestInAnyOrderNs(binding, step))
             : List.of();
     if (!coming.isEmpty() && !hasRaced(binding, step)) {
       coming = coming.stream().filter(gap -> !cases.isDeafTo(binding, gap.gap(), timeNs)).toList();
@@ -383,17 +383,17 @@ final class Edges {
         : latestNs;
   }
 
-  /** A gap that starts within the bound of an earlier step may be before this one too. */
-  private long startNs(Binding binding) {
-    Case stored = cases.find(binding);
-    return stored == null ? Long.MIN_VALUE : stored.leeway.startNs();
-  }
-
-  /** Another order may fail later, and a gap until then may have spared that. */
+  /**
+   * Another order may fail later, and a gap until then may have spared that. One that starts within
+   * the bound of an earlier step may be before this one too.
+   */
   private long latestInAnyOrderNs(Binding binding, Occasion step) {
     long matchedNs = races().matchedByNs(step.id(VIOLATION, binding));
+    Case stored = cases.find(binding);
     return Math.max(
-        latestNs(binding, step), Math.min(matchedNs, Value.later(step.timeNs(), MOST_OVERHANG_NS)));
+        Math.max(
+            latestNs(binding, step), stored == null ? Long.MIN_VALUE : stored.leeway.startNs()),
+        Math.min(matchedNs, Value.later(step.timeNs(), MOST_OVERHANG_NS)));
   }
 
   private long latestNs(Binding binding, Occasion step) {

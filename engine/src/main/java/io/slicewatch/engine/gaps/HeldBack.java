@@ -33,16 +33,22 @@ final class HeldBack {
    * One violation.
    *
    * @param serial how many late events had come before it. Only later ones can cancel it
+   * @param latestNs it had truly happened by then, so no later event can have prevented it
    */
   private record Held(
-      Binding binding, long position, long timeNs, Cause cause, long serial, byte[] verdict) {
-    /** No later event can have prevented it. Its cause reaches as far as its error bounds do. */
-    long latestNs() {
-      return Math.clamp(cause.untilNs(), timeNs, Value.later(timeNs, Edges.MOST_OVERHANG_NS));
+      Binding binding,
+      long position,
+      long timeNs,
+      Cause cause,
+      long serial,
+      byte[] verdict,
+      long latestNs) {
+    Held {
+      latestNs = Math.clamp(latestNs, timeNs, Value.later(timeNs, Edges.MOST_OVERHANG_NS));
     }
 
     Held with(Cause wider, long lateEvents) {
-      return new Held(binding, position, timeNs, wider, lateEvents, verdict);
+      return new Held(binding, position, timeNs, wider, lateEvents, verdict, latestNs);
     }
 
     byte[] toBytes() {
@@ -53,6 +59,7 @@ final class HeldBack {
       DoubtCodec.writeCause(out, cause);
       out.writeVarint(serial);
       out.writeBytes(verdict);
+      out.writeLong(latestNs);
       return out.toArray();
     }
 
@@ -62,7 +69,11 @@ final class HeldBack {
       long position = in.readLong();
       long timeNs = in.readLong();
       Cause cause = DoubtCodec.readCause(in);
-      return new Held(binding, position, timeNs, cause, in.readVarint(), in.readBytes());
+      long serial = in.readVarint();
+      byte[] verdict = in.readBytes();
+      // In format 4 the record ends here, and its cause reaches at least as far.
+      long latestNs = in.hasMore() ? in.readLong() : cause.untilNs();
+      return new Held(binding, position, timeNs, cause, serial, verdict, latestNs);
     }
   }
 
@@ -84,7 +95,7 @@ final class HeldBack {
     this.pile = new Pile(rows.spillSpace());
   }
 
-  void hold(Binding binding, Verdict violation, Cause cause, Occasion step) {
+  void hold(Binding binding, Verdict violation, Cause hidden, Occasion step, long latestNs) {
     PositionRange range = rangeOf(binding);
     long position = range.first();
     if (step instanceof Occasion.Event event && event.route().isReader()) {
@@ -92,7 +103,9 @@ final class HeldBack {
       long hash = Positions.eventHash(incarnation, event.block().sequence(event.index()));
       position |= hash & (range.first() ^ range.last());
     }
-    add(new Held(binding, position, violation.timeNs(), cause, lateEvents, violation.toBytes()));
+    Cause cause = new Cause(hidden.types(), hidden.fromNs(), Math.max(hidden.untilNs(), latestNs));
+    byte[] verdict = violation.toBytes();
+    add(new Held(binding, position, violation.timeNs(), cause, lateEvents, verdict, latestNs));
   }
 
   private void add(Held held) {
@@ -122,7 +135,7 @@ final class HeldBack {
     for (int mask : cases.shape().masks) {
       NavigableMap<Long, Long> timesNs = gathered.get(held.binding.project(mask));
       if (timesNs != null
-          && timesNs.tailMap(held.serial).values().stream().anyMatch(ns -> ns <= held.latestNs())) {
+          && timesNs.tailMap(held.serial).values().stream().anyMatch(ns -> ns <= held.latestNs)) {
         return true;
       }
     }
@@ -217,7 +230,8 @@ final class HeldBack {
     PositionRange range = rangeOf(binding);
     if (rows.range().overlaps(range)) {
       long position = rows.range().contains(range.first()) ? range.first() : rows.range().first();
-      add(new Held(binding, position, Verdict.fromBytes(verdict).timeNs(), cause, 0, verdict));
+      long timeNs = Verdict.fromBytes(verdict).timeNs();
+      add(new Held(binding, position, timeNs, cause, 0, verdict, cause.untilNs()));
     }
   }
 

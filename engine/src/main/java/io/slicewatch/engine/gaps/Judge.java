@@ -406,8 +406,7 @@ final class Judge implements Case.TimerListener {
           && cause != null
           && gaps.stream().noneMatch(Judge::heldEvents)
           && !rows.races().bearsOnLastSuspect(id)) {
-        long untilNs = Math.max(cause.untilNs(), edges.failedByNs(binding, step));
-        heldBack.hold(binding, violation, new Cause(cause.types(), cause.fromNs(), untilNs), step);
+        heldBack.hold(binding, violation, cause, step, edges.failedByNs(binding, step));
       }
     }
   }

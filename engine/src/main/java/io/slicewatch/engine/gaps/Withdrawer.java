@@ -3,6 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -56,12 +57,12 @@ public final class Withdrawer {
         && parameterSetsByRule.containsKey(verdict.rule().name());
   }
 
-  /** Returns the withdrawal of a verdict, or null if it stands. */
-  public @Nullable Verdict review(Verdict verdict) {
+  /** Returns nothing if a verdict stands. Otherwise, a suspect in its place and its withdrawal. */
+  public List<Verdict> review(Verdict verdict) {
     List<LateNews> earlier = newsBefore(verdict);
     RuleVersion rule = earlier.isEmpty() ? null : versionOf(verdict);
     if (rule == null || !range.overlaps(Binding.of(rule, verdict.binding()).range(program, rule))) {
-      return null;
+      return List.of();
     }
     boolean mayHaveFailedBefore =
         failed.size() == REMEMBERED_FAILURES
@@ -70,10 +71,14 @@ public final class Withdrawer {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
           && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))) {
-        return Verdicts.withdrawal(verdict, Explanations.withdrawal(news.stretch()), List.of());
+        String why = Explanations.withdrawal(news.stretch());
+        Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
+        VerdictId id = Verdicts.suspectId(withdrawal.id());
+        return List.of(
+            verdict.doubted(id, Explanations.STILL_SUSPECT + why, List.of(), true), withdrawal);
       }
     }
-    return null;
+    return List.of();
   }
 
   /** Returns the news of events in a verdict's slice and no later than it, oldest first. */

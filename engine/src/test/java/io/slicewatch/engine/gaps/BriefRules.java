@@ -28,6 +28,16 @@ final class BriefRules {
     return new BriefRules(given).file();
   }
 
+  /** Writes a rule of one sentence, in which some event can only end an instance. */
+  static String form(RandomCase given) {
+    long waitMs = given.tickNs / 1_000_000 * given.random.nextInt(1, 12);
+    return "event e0(a: key) event e1(a: key) event e2(a: key) rule form per a { expect %s }"
+        .formatted(
+            given.random.nextBoolean()
+                ? "e0 followed by e1 within " + waitMs + "ms"
+                : "no e2 after e0 until e1");
+  }
+
   private String file() {
     boolean hasParent = random.nextBoolean();
     boolean parentHasInstance = hasParent && random.nextInt(3) == 0;

@@ -257,10 +257,13 @@ class GapsPropertyTest {
       gaps.add(variant % 2 == 0 ? Fate.LATE_EVENTS : Fate.LATE_NEWS);
       Fleet fleet = Fleet.restless(given.program, given.random);
 
-      List<Verdict> standing = new ArrayList<>(fleet.run(gaps.inputs(), given.endNs));
-      List<Verdict> withdrawals = fleet.withdrawals(standing);
+      List<Verdict> standing = fleet.standing(fleet.run(gaps.inputs(), given.endNs));
 
-      withdrawals.forEach(each -> standing.removeIf(v -> v.id().equals(each.withdraws())));
+      List<Finding> heard = findings(standing, v -> v.isViolation() || v.suspect());
+      assertThat(interpret(given.rules, gaps.accepted(), given.endNs))
+          .as("a slice that would have failed is a violation or a suspect\n" + given.text)
+          .filteredOn(Finding::isViolation)
+          .allMatch(real -> heard.stream().anyMatch(told -> step(told).equals(step(real))));
       for (int i = 0; i < IMAGINED_TRACES; i++) {
         List<Finding> truth = interpret(given.rules, gaps.imagine(), given.endNs);
         // A step that fails either way stands, even if a value in its message would differ.
@@ -276,17 +279,22 @@ class GapsPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aSliceThatFailsWithItsLateEventsHasAViolationOrASuspect(int seed) {
-    for (int variant = 0; variant < 8; variant++) {
+    for (int variant = 0; variant < 12; variant++) {
       RandomCase given =
           variant == 0
               ? new RandomCase(8 * seed, RULES, EVENTS)
-              : new RandomCase(8 * seed + variant, EVENTS / 4, BriefRules::write);
+              : new RandomCase(
+                  8 * seed + variant,
+                  EVENTS / 4,
+                  variant < 8 ? BriefRules::write : BriefRules::form);
       RandomGaps gaps = new RandomGaps(given);
       gaps.add(Fate.LATE_EVENTS);
+      Fleet fleet = Fleet.plain(given.program);
 
-      List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
+      List<Verdict> standing = fleet.standing(fleet.run(gaps.inputs(), given.endNs));
 
-      List<Finding> heard = findings(verdicts, v -> v.isViolation() || v.suspect());
+      runWithAnyCuts(given, given.program, gaps.inputs());
+      List<Finding> heard = findings(standing, v -> v.isViolation() || v.suspect());
       assertThat(interpret(given.rules, given.trace, given.endNs))
           .as(given.text)
           .filteredOn(Finding::isViolation)

@@ -11,7 +11,6 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,14 +89,41 @@ class LateFailuresTest extends Scenarios {
   }
 
   @Test
-  @KnownBug("N683")
-  void aNewcomersEndThatOnlyPutOffATimeoutIsASuspect() {
+  void aTimeoutThatANewcomersEndOnlyPutOffIsLeftASuspect() {
     program = door("expect lock followed by unlock within 20s");
     step(0, "lock");
     step(3, "unlock").arrivingAt(60);
     step(8, "lock");
 
-    assertThat(suspects("r")).hasSize(1);
+    assertThat(standingFailures()).containsExactly("suspect 20");
+  }
+
+  @Test
+  void soIsAFailureWhoseInstanceAnIgnoredEventBeganAgain() {
+    program = door(DOOR);
+    step(1, "lock");
+    step(2, "unlock").arrivingAt(60);
+    step(3, "lock").hold(4, "a", "h");
+
+    assertThat(standingFailures()).containsExactly("suspect 4");
+  }
+
+  @Test
+  void andOneThatAGapWithdrawsWhileAnEarlierOneStands() {
+    program = door(DOOR);
+    step(1, "lock").hold(2, "a", "h").hold(8, "a", "h");
+    trace.notice(new GapNotice.Stretch(at(60), silent(5, "unlock"), at(6)));
+
+    assertThat(standingFailures()).containsExactly("violation 2", "suspect 8");
+  }
+
+  private List<String> standingFailures() {
+    Fleet fleet = Fleet.plain(program);
+    return fleet.standing(fleet.run(trace.inputs(), at(1_000))).stream()
+        .filter(v -> v.isViolation() || v.suspect())
+        .map(
+            v -> (v.suspect() ? "suspect " : "violation ") + (v.timeNs() - at(0)) / (at(1) - at(0)))
+        .toList();
   }
 
   @Test

@@ -64,6 +64,32 @@ class LateEventsInRacesTest extends StampedScenarios {
         .isEqualTo(List.of("suspect 4000", "violation 4000").subList(0, verdicts));
   }
 
+  /** The first order's bound widens what the gap may have held, but not the failure's own time. */
+  @ParameterizedTest
+  @CsvSource({"2000, 3500, false", "2000, 4300, true", "3900, 4300, false", "3900, 5000, true"})
+  void butNotAFailureThatWasSurelyBeforeIt(int firstMs, int payMs, boolean isReleased) {
+    fallsSilent("pay");
+    emit(firstMs, 800, "shop", "order", 3);
+    emit(4000, 1, "kiosk", "order", 3);
+    returnsWith("pay", payMs);
+    String rule =
+        """
+        event order(k: key, n: int) event pay(k: key)
+        rule r per k {
+          var owed: int = 0
+          state start {
+            on order if owed + n > 5 set owed = owed + n fail "over"
+            on order set owed = owed + n
+            on pay set owed = 0
+          }
+        }
+        """;
+
+    assertThat(failures(rule))
+        .filteredOn(failure -> failure.endsWith(" 4000"))
+        .isEqualTo(List.of("suspect 4000", "violation 4000").subList(0, isReleased ? 2 : 1));
+  }
+
   @ParameterizedTest
   @CsvSource({"open, 6500, 1", "open, 8500, 0", "expired, 5500, 1", "expired, 3500, 0"})
   void itMayHaveComeOnTheOtherSideOfADeadlineThatDidNotFail(String paid, int payMs, int count) {

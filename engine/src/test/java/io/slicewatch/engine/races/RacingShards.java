@@ -214,7 +214,7 @@ final class RacingShards {
   List<Verdict> withdrawn() {
     Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews);
     return verdicts.stream()
-        .filter(verdict -> withdrawer.wantsLike(verdict) && withdrawer.review(verdict) != null)
+        .filter(verdict -> withdrawer.wantsLike(verdict) && !withdrawer.review(verdict).isEmpty())
         .toList();
   }
 
