@@ -30,4 +30,4 @@ A suspect keeps the ID that the plain notice had. So a replay after the upgrade 
 **Cost.** Innocent late events are suspects too, which [N61](N61-late-event-judged-by-the-present.md) had ended. The message names a possible failure, which may not be the true one. A lane logs the keys of about 1,000 late events a second,
 which bounds the suspects, and the rest is a mass loss, which destinations also hear of.
 
-**Left.** The exception is too wide where a newcomer's event withdraws a timeout: [N683](N683-late-end-puts-off-a-timeout.md).
+**Later.** The exception left a hole where a newcomer's event withdraws a violation: [N683](N683-late-end-puts-off-a-timeout.md).

@@ -388,12 +388,11 @@ final class Edges {
    * the bound of an earlier step may be before this one too.
    */
   private long latestInAnyOrderNs(Binding binding, Occasion step) {
-    long matchedNs = races().matchedByNs(step.id(VIOLATION, binding));
+    long mostNs = Value.later(step.timeNs(), MOST_OVERHANG_NS);
+    long matchedNs = Math.min(mostNs, races().matchedByNs(step.id(VIOLATION, binding)));
+    long latestNs = Math.max(latestNs(binding, step), matchedNs);
     Case stored = cases.find(binding);
-    return Math.max(
-        Math.max(
-            latestNs(binding, step), stored == null ? Long.MIN_VALUE : stored.leeway.startNs()),
-        Math.min(matchedNs, Value.later(step.timeNs(), MOST_OVERHANG_NS)));
+    return stored == null ? latestNs : Math.max(latestNs, stored.leeway.startNs());
   }
 
   private long latestNs(Binding binding, Occasion step) {

@@ -8,7 +8,6 @@ import java.util.Locale;
 
 /** Says in words which source, when, why, and what would settle it. */
 final class Explanations {
-  static final String STILL_SUSPECT = "withdrawn, but the rule may have been broken all the same: ";
   static final String LOST_TOTAL =
       " A total has missed an amount, so only a dismissal ends this doubt.";
 

@@ -48,10 +48,6 @@ final class Herald {
     sidetracks(event.route().rule()).dropped(event.binding(), drop.gap().fromNs(), drop.atNs());
   }
 
-  private static int[] masks(RuleVersion rule) {
-    return rule.rule().triggers().stream().mapToInt(rule.rule()::mask).distinct().toArray();
-  }
-
   /** Takes over the gaps of a version that is about to forget them. */
   void stop(RuleVersion rule, Timeline gaps) {
     sidetracks(rule).keepKeysIn(null);
@@ -131,17 +127,16 @@ final class Herald {
             ? Edges.MOST_OVERHANG_NS
             : ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
     long firstNs = Math.max(fromNs - mostNs, overhangs.earliestStampNs(rule.name(), fromNs));
-
-    long overNs = LateNews.OTHERS_ERROR_NS + fromNs - firstNs;
-    Stretch wide = LateNews.among(span, Math.max(overNs, worstErrorNs(rule, fromNs)));
+    long errorNs = worstErrorNs(rule, fromNs);
+    // The span allows only for the usual bounds of other events.
+    long moreNs = Math.max(fromNs - firstNs, errorNs - LateNews.OTHERS_ERROR_NS);
+    Stretch wide = moreNs > 0 ? LateNews.widened(span, moreNs, moreNs) : span;
     long lateNs = wide.gap().fromNs();
     long astrayNs =
         sidetracks(rule).hasRacedSince(lateNs)
             ? Presumption.BEGINNING_NS
             : firstAstrayNs(rule, keys, lateNs, gaps);
-    listener.accept(
-        new LateNews(
-            rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, worstErrorNs(rule, fromNs)));
+    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, errorNs));
   }
 
   private long worstErrorNs(RuleVersion rule, long lateNs) {
@@ -168,7 +163,8 @@ final class Herald {
 
   private long firstAstrayNs(RuleVersion rule, Binding keys, long lateNs, @Nullable Timeline gaps) {
     long sinceNs = sidetracks(rule).sinceNs(lateNs);
-    long dropNs = sidetracks(rule).firstNs(masks(rule), keys, lateNs);
+    int[] masks = rule.rule().triggers().stream().mapToInt(rule.rule()::mask).distinct().toArray();
+    long dropNs = sidetracks(rule).firstNs(masks, keys, lateNs);
     return gaps == null
         ? dropNs
         : gaps.coverage().stream()

@@ -326,15 +326,11 @@ final class Judge implements Case.TimerListener {
   /** Takes a violation from the engine that an overflow may well have prevented. */
   void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
     VerdictId id = Verdicts.gapSuspectId(violation, binding, rule());
-    if (owned && isListed(id, violation.timeNs(), cause)) {
+    if (owned && lossTally.lists(id, violation.timeNs(), cause, cases.timeline)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
       sink.accept(violation.doubted(id, wording.reason, wording.gaps, true));
     }
-  }
-
-  private boolean isListed(VerdictId id, long timeNs, Cause cause) {
-    return lossTally.lists(id, timeNs, cause, cases.timeline);
   }
 
   /**
@@ -390,7 +386,8 @@ final class Judge implements Case.TimerListener {
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
-      if (cause != null && !isListed(id, draft.timeNs(), direct(cause, binding, draft))) {
+      if (cause != null
+          && !lossTally.lists(id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

@@ -49,12 +49,6 @@ public record LateNews(
         stretch.lostEvents());
   }
 
-  /** Widens such a stretch again, if the other events' bounds may be larger than usual. */
-  static Stretch among(Stretch span, long othersErrorNs) {
-    long moreNs = othersErrorNs - OTHERS_ERROR_NS;
-    return moreNs > 0 ? widened(span, moreNs, moreNs) : span;
-  }
-
   public void write(ByteWriter out) {
     out.writeString(rule);
     out.writeVarint(keys.size());

@@ -87,7 +87,8 @@ final class Tracker {
     boolean isStartNear = edges.isStartNear();
     boolean hasCases =
         cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
-    if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
+    boolean holdsNone = cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
+    if (!hasCases && presumption.isExact() && holdsNone && !marker.hasMarks()) {
       return Interest.IDLE;
     }
     int index =
@@ -507,10 +508,6 @@ final class Tracker {
             ? cases.table.size() == 0 && !timeline.hasOpenGapBefore(drainFromNs)
             : interest().isIdle() && !timeline.hasOpenGap();
     return isOver && judge.heldBack.latestNs() <= expiredNs;
-  }
-
-  private boolean holdsNoBinding() {
-    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */

@@ -3,7 +3,6 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -73,9 +72,9 @@ public final class Withdrawer {
           && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))) {
         String why = Explanations.withdrawal(news.stretch());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
-        VerdictId id = Verdicts.suspectId(withdrawal.id());
-        return List.of(
-            verdict.doubted(id, Explanations.STILL_SUSPECT + why, List.of(), true), withdrawal);
+        String still = "withdrawn, but the rule may have been broken all the same: " + why;
+        Verdict left = verdict.doubted(Verdicts.suspectId(withdrawal.id()), still, List.of(), true);
+        return List.of(left, withdrawal);
       }
     }
     return List.of();

@@ -16,9 +16,9 @@ export function isSettled(verdict, status) {
   return open.length > 0 && open.every((gap) => hasEnded(gap, status));
 }
 
-/** Whether the later verdict withdraws this violation, or is the violation that this suspect turned out to be. */
+/** Whether the later verdict withdraws this violation, or is the violation that a gap had held back as this suspect. */
 export function supersedes(later, verdict) {
   return later.withdraws === verdict.id
-    || (verdict.suspect && later.verdict === 'violation' && later.rule === verdict.rule && later.time === verdict.time
+    || (verdict.suspect && verdict.gaps?.length > 0 && later.verdict === 'violation' && later.rule === verdict.rule && later.time === verdict.time
       && JSON.stringify(later.binding) === JSON.stringify(verdict.binding));
 }
