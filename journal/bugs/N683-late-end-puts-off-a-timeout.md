@@ -25,4 +25,5 @@ A withdrawal says that the violation *could* have been averted. That is the mean
 **Cost.** A withdrawal that was right raises a suspect too, and a storm of withdrawals stores twice the verdicts. Withdrawals that were stored before the upgrade get none.
 
 **Tests.** Three in `LateFailuresTest`: the timeout, the door and the gap. `WithdrawalsTest` demands exactly one suspect, through restarts. `GapsPropertyTest.aSliceThatFailsWithItsLateEventsHasAViolationOrASuspect` had missed the bug,
-because it counted withdrawn violations. It now leaves them out, and also plays rules of one sentence.
+because it counted withdrawn violations. It now leaves them out, and also plays rules of one sentence. Without the fix, 28 of its 127 seeds fail.
+`everyViolationThatLateNewsMakesFalseIsWithdrawn` now also demands that every failure of the accepted events stands as a violation or a suspect, which all 127 failed.
