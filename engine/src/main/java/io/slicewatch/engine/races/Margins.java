@@ -325,17 +325,22 @@ final class Margins {
    */
   private boolean inSomeOrder(
       List<Integer> events, int firstLater, InstanceState met, Predicate<@Nullable Line> outcome) {
+    // This box holds the totals themselves, which may fit where their differences do not.
+    met.load(frame, declared);
+    long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();
+    IntStream.range(0, totals.length).forEach(i -> frame.setNumber(i, 0));
+    InstanceState zero = InstanceState.untimed(met.state(), InstanceState.pack(frame, declared));
+    Box all = new Box(totals, totals.clone());
     try {
-      Box all = new Box(new long[declared.count()], new long[declared.count()]);
       events.stream()
           .filter(i -> addsSomething(i, met))
           .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
-      return events.stream()
+      return met.isLive() && events.stream()
           .anyMatch(i -> {
             Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
             return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
                 && !slice.get(i).isLost()
-                && atAnyCorner(slice.get(i), met, new long[0], box, outcome);
+                && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
           });
     } catch (ArithmeticException overflow) {
       return true;
