@@ -276,7 +276,7 @@ final class Margins {
         IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1));
     List<Integer> racers =
         later.filter(i -> slice.get(i).span().firstNs() <= lastNs).boxed().toList();
-    return inSomeOrder(racers, 0, due, _ -> frame.overflowed());
+    return due.isLive() && inSomeOrder(racers, 0, due, _ -> frame.overflowed());
   }
 
   /**
@@ -286,8 +286,7 @@ final class Margins {
   boolean mayFailInAnotherOrder(int index, Scenario before) {
     SliceEvent event = slice.get(index);
     Scenario after = steps.asRows(before.withoutFailures(), event);
-    byte[] values = after.own().variables();
-    if (values == null
+    if (!after.own().isLive() || after.own().variables() == null
         || after.hasFailed()
         || !steps.commutation.isSum(event.trigger(), before.stateMet())) {
       return false;
@@ -335,13 +334,13 @@ final class Margins {
       events.stream()
           .filter(i -> addsSomething(i, met))
           .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
-      return met.isLive() && events.stream()
-          .anyMatch(i -> {
-            Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
-            return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
-                && !slice.get(i).isLost()
-                && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
-          });
+      return events.stream()
+              .anyMatch(i -> {
+                Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
+                return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
+                    && !slice.get(i).isLost()
+                    && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
+              });
     } catch (ArithmeticException overflow) {
       return true;
     }
@@ -493,12 +492,20 @@ final class Margins {
   }
 
   /** Whether an event has an outcome at some corner of a box. Too many totals move in step. */
-  private boolean atAnyCorner(SliceEvent event, InstanceState met, long[] shift, Box box, Predicate<@Nullable Line> outcome) {
+  private boolean atAnyCorner(
+      SliceEvent event,
+      InstanceState met,
+      long[] shift,
+      Box box,
+      Predicate<@Nullable Line> outcome) {
     int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
     for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
       long[] at = Arrays.copyOf(shift, box.low.length);
       for (int i = 0, total = 0; i < at.length; i++) {
-        at[i] += box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0 ? box.high[i] : box.low[i];
+        at[i] +=
+            box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0
+                ? box.high[i]
+                : box.low[i];
       }
       if (outcome.test(line(event, met, at, 0))) {
         return true;

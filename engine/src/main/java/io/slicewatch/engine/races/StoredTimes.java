@@ -34,7 +34,8 @@ import java.util.stream.Stream;
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every inexact event allows for. A worse
  * one is remembered for as long as the rule's durations add up to. An exact event learns of usual
- * errors from the instance. If a duration or a deadline is computed, any event learns of any error from there.
+ * errors from the instance. If a duration or a deadline is computed, any event learns of any error
+ * from there.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -200,7 +201,8 @@ final class StoredTimes {
                 || (part instanceof Expr.VariableRef && !times.contains(part))
                 || (part instanceof Expr.Binary product
                     && product.operator() == Expr.Operator.MULTIPLY);
-    return decidesDeadlines(text) || parts(text).stream().noneMatch(StoredTimes::isDuration)
+    return decidesDeadlines(text)
+        || parts(text).stream().noneMatch(StoredTimes::isDuration)
         || sets.stream()
             .anyMatch(
                 set -> Expr.hasArithmetic(set.value()) && Formulas.reads(set.value(), isStored))
