@@ -286,7 +286,8 @@ final class Margins {
   boolean mayFailInAnotherOrder(int index, Scenario before) {
     SliceEvent event = slice.get(index);
     Scenario after = steps.asRows(before.withoutFailures(), event);
-    if (!after.own().isLive() || after.own().variables() == null
+    if (!after.own().isLive()
+        || after.own().variables() == null
         || after.hasFailed()
         || !steps.commutation.isSum(event.trigger(), before.stateMet())) {
       return false;
@@ -335,12 +336,12 @@ final class Margins {
           .filter(i -> addsSomething(i, met))
           .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
       return events.stream()
-              .anyMatch(i -> {
-                Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
-                return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
-                    && !slice.get(i).isLost()
-                    && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
-              });
+          .anyMatch(i -> {
+            Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
+            return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
+                && !slice.get(i).isLost()
+                && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
+          });
     } catch (ArithmeticException overflow) {
       return true;
     }
