@@ -19,5 +19,7 @@ That passes on three real nodes: all 471 verdicts from before were kept unchange
 
 **Rejected.** Restamping only the verdicts that are overdue at a start misses a step of 29 days, which makes none overdue and still costs them 29 days.
 
-**Left.** A folder of an earlier release has no mark until this one has run on it, so put the time right after the upgrade and not with it. A step of under
-two hours is not noticed. The early move has no test of its own, since it needs a log of over 400 MB.
+**Left.** A folder of an earlier release has no mark until this one has run on it, so put the time right after the upgrade and not with it. The early move has no test of its own, since it needs a log of over 400 MB.
+
+An outage or a step of under two hours, or under a quarter of the retention, may count towards a verdict's age. That is part of the stated retention: at the default it is 0.3% for each, and a reader that misses a verdict is told.
+More frequent marks would only lower the figure, and would fill an idle log.

@@ -18,4 +18,5 @@ suspects, and fire as a new one. The cursor waits for them.
 
 **Cost.** A noisy rule keeps up to 60 grouped alerts firing where it had two. They have a new label, `until`.
 
-**Left.** A receiver that answers 400 to every verdict, takes empty tests, and works for a moment in between cannot be told from one that dislikes those verdicts. They are reported as undelivered.
+**Left.** Only what no design can know. A receiver that answers 400 to every verdict, takes empty tests, and works for a moment in between gives the same answers as one that dislikes those verdicts.
+Never giving up would hold the cursor for good behind one such verdict, and each failover would repeat all that came since. A verdict that is given up stays in the log, and its ID goes to the destination, the node's log and `status`.

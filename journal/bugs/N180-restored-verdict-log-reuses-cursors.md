@@ -19,4 +19,14 @@ No read is answered until the leap is committed.
 
 **Since then** the log itself skips those offsets, for [N43](N43-restored-shard.md), and `Cursors` is gone.
 
-**Left.** Readers are not told that verdicts were lost. A plain vouch for a disk that is in fact old makes no leap. 
+## Telling readers
+
+A reader that crossed the leap was not told that it might have missed verdicts. The same held for a part of the log that an operator gave up.
+
+**Fix.** Each page says where the log's latest loss ends, and the log counts as complete only from there. So what reports expired verdicts reports these too: `Slicewatch-Skipped`, `alerts`, and a destination's notice, whose cause is `lost`.
+
+**Tests.** `RestoredVerdictLogTest.onlyAReaderFromBeforeTheRestoreIsToldThatVerdictsAreMissing` and `CourierTest.aLossOfDisksIsReportedOnceAndWhatIsKeptIsDelivered`.
+
+**Cost.** A number in one message. A reader that had in fact read everything is told too, since no disk says where the lost part ended.
+
+**Left.** Only what no design can know: a plain vouch for a disk that is in fact old makes no leap. The operator has said that nothing is missing, and the only disk that knows better is away.

@@ -24,4 +24,5 @@ Four tries take 3.5 s, so a receiver that took less than one call in 4 s still s
 
 **Cost.** If a verdict crashes its receiver, every third crash may take about twice as long.
 
-**Left.** A receiver whose successes are over 90 s apart cannot be told from one that has outages.
+**Left.** Only what no design can know. A receiver that answers 503, and whose successes are over 90 s apart, cannot be told from one that has outages. What was set aside may then wait for as long as new verdicts take each success.
+Nothing is given up: it is still tried, the cursor stays before it, and `status` warns. A longer turn would let one verdict that always fails hold up new alerts for as long.

@@ -14,4 +14,5 @@ State: fixed
 
 **Cost.** A flag in one message.
 
-**Left.** Only what no design can know: if the controller runs without those two, the log goes on before anyone can say that both are old.
+**Left.** Only what no design can know: if the controller runs without those two, the log goes on before anyone can say that both are old. Two copies that agree look like two that restarted,
+and waiting for an operator after every such restart would stop the cluster at each power cut. Where the word does come first, readers are [told of the loss](N180-restored-verdict-log-reuses-cursors.md#telling-readers).

@@ -12,9 +12,9 @@ State: fixed
 
 **Fix.** It counts from the gap's end, if that is later.
 
-**Tests.** `GapScenariosTest.aViolationWaitsForADayFromItsGapsEnd`.
+**Tests.** Now `GapScenariosTest.aViolationWaitsForADismissalHoweverLongAgoItsGapEnded`.
 
-**Left.** A gap that is dismissed over a day after it closed still reports nothing, as `docs/gaps.md` says, and `gaps dismiss` does not say how many had expired.
+**Since then** held-back violations never expire, however late the dismissal ([W7](W7-held-back-fills-memory.md), [N825](N825-replaced-text-drops-held-back.md)).
 
 ## The vouch
 
@@ -31,4 +31,4 @@ nothing committed past that point logs a gap of every type, from its frontier un
 
 **Cost.** One more number in each segment of the map.
 
-**Left.** Verdicts that only the lost disk stored are gone. A plain vouch for an old disk is still the operator's error, which nothing can detect.
+**Left.** Verdicts that only the lost disk stored are gone, and readers are told ([N180](N180-restored-verdict-log-reuses-cursors.md)). A plain vouch for an old disk is still the operator's error, which nothing can detect.

@@ -80,7 +80,8 @@ final class AlertsCommand implements Callable<Integer> {
     if (page.hasSkipped() && page.completeFrom() > completeFrom) {
       hasSkipped = true;
       System.err.println(
-          "slicewatch: some verdicts left the log before they could be read; see 'slicewatch retention'");
+          "slicewatch: some verdicts left the log before they could be read; see 'slicewatch retention'."
+              + " They may also have been lost, if a disk was restored or given up");
     }
     completeFrom = page.completeFrom();
     page.verdicts()

@@ -60,6 +60,23 @@ class RestoredVerdictLogTest extends ClusterScenario {
   }
 
   @Test
+  void onlyAReaderFromBeforeTheRestoreIsToldThatVerdictsAreMissing() {
+    emit("kept", 5);
+    Host restored = holder(0);
+    FakeDisk.Image old = restored.disk().image();
+    emit("lost", 20);
+    long before = pageAt(0).end();
+    assertThat(pageAt(1).skipsVerdictsFrom(1)).isFalse();
+
+    restore(restored, old, holder(1));
+
+    Page page = pageAt(before);
+    assertThat(page.skipsVerdictsFrom(before)).isTrue();
+    assertThat(page.completeFrom("good")).isEqualTo(page.next());
+    assertThat(pageAt(page.next()).skipsVerdictsFrom(page.next())).isFalse();
+  }
+
+  @Test
   void checkingGoesOnFromASnapshotOfBeforeTheLastFailover() {
     List<FakeDisk.Image> old =
         IntStream.range(0, 3).mapToObj(i -> world.host(i).disk().image()).toList();
@@ -157,12 +174,16 @@ class RestoredVerdictLogTest extends ClusterScenario {
     return cases;
   }
 
+  private Page pageAt(long cursor) {
+    Address primary = cluster.map().log(LogChain.VERDICTS).primary();
+    Read read = Read.inOrder(cursor, 1 << 10, 0);
+    return (Page) operator.await(primary, read, Duration.ofSeconds(5)).orElseThrow();
+  }
+
   private List<String> storedCases() {
     List<Verdict> stored = new ArrayList<>();
-    Address primary = cluster.map().log(LogChain.VERDICTS).primary();
     for (long cursor = 0, end = 1; cursor < end; ) {
-      Read read = Read.inOrder(cursor, 1 << 10, 0);
-      Page page = (Page) operator.await(primary, read, Duration.ofSeconds(5)).orElseThrow();
+      Page page = pageAt(cursor);
       assertThat(page.from()).isEqualTo(cursor);
       page.batches().forEach(batch -> stored.addAll(Subscriber.decode(batch)));
       cursor = page.next();

@@ -32,6 +32,11 @@ public interface Log {
     return null;
   }
 
+  /** The offset after the last entry that may have been lost with its disks, or 0. */
+  default long lostEnd() {
+    return 0;
+  }
+
   /** The loss that an offset lies in, if any. Nothing can be read there. */
   default @Nullable Loss lossAt(long offset) {
     return null;

@@ -116,6 +116,11 @@ final class Primary extends Replica implements Log {
   }
 
   @Override
+  public long lostEnd() {
+    return Math.max(copy.segment().lostEnd(), site.chain().lostEnd());
+  }
+
+  @Override
   public @Nullable Loss lossAt(long offset) {
     return site.chain().lossAt(offset);
   }

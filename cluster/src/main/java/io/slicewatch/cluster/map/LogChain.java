@@ -78,6 +78,11 @@ public record LogChain(
     return index >= 0 && segments.get(index).isLost() ? segments.get(index).loss() : null;
   }
 
+  /** Where the latest loss ends, or 0. */
+  public long lostEnd() {
+    return segments.stream().mapToLong(Segment::lostEnd).max().orElse(0);
+  }
+
   /** Raises the trim point, and forgets the segments that lie below it. */
   public LogChain trimmedTo(long offset) {
     return offset <= trimOffset ? this : with(offset, segments, candidates, voucher);

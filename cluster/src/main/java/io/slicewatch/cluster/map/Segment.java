@@ -31,6 +31,11 @@ public record Segment(
     return new Segment(FOUNDING, loss.fromOffset(), List.of(), List.of(), loss);
   }
 
+  /** Where its loss ends, or 0. */
+  public long lostEnd() {
+    return loss == null ? 0 : loss.endOffset();
+  }
+
   /** Whether this only holds the place of entries that were given up. */
   public boolean isLost() {
     return holders.isEmpty();

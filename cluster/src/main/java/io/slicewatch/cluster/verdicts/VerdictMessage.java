@@ -66,6 +66,7 @@ public interface VerdictMessage extends Message {
    * @param expiredEnd the cursor after the last verdict that has left the log with all before it
    * @param expiredEnds the same for each rule that has had to make room since, and has lost
    *     verdicts from the request's cursor on
+   * @param lostEnd the cursor after the last verdict that may have been lost with its disks
    */
   record Page(
       long from,
@@ -75,7 +76,7 @@ public interface VerdictMessage extends Message {
       List<Long> offsets,
       long ahead,
       long expiredEnd,
-      Map<String, Long> expiredEnds)
+      Map<String, Long> expiredEnds, long lostEnd)
       implements VerdictMessage {
     /** Whether a reader that asked for this cursor misses verdicts, in this page or later. */
     public boolean skipsVerdictsFrom(long cursor) {
@@ -84,6 +85,11 @@ public interface VerdictMessage extends Message {
 
     /** The cursor from which the log lacks no verdict of a rule, or with null of any. */
     public long completeFrom(@Nullable String rule) {
+      return Math.max(lostEnd, unexpiredFrom(rule));
+    }
+
+    /** The cursor from which retention has dropped no verdict of a rule, or with null of any. */
+    public long unexpiredFrom(@Nullable String rule) {
       return rule == null
           ? expiredEnds.values().stream().reduce(expiredEnd, Math::max)
           : expiredEnds.getOrDefault(rule, expiredEnd);

@@ -189,6 +189,6 @@ final class VerdictReaders {
             List.copyOf(batches.keySet()),
             ahead,
             runs.expiredEnd(),
-            expiredEnds));
+            expiredEnds, log.lostEnd()));
   }
 }

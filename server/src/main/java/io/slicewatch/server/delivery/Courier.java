@@ -42,8 +42,8 @@ final class Courier implements Runnable {
   private long settled;
   private long told;
 
-  /** The backlog knows of the verdicts that have expired before this cursor. */
-  private long expiredUpTo;
+  /** The backlog knows of the verdicts that expired or were lost before this cursor. */
+  private long missingUpTo;
 
   private @Nullable String problem;
   private @Nullable String reminderProblem;
@@ -93,7 +93,7 @@ final class Courier implements Runnable {
     saved = destination.progress(log);
     settled = saved.cursor();
     told = Math.max(settled, saved.told());
-    expiredUpTo = 0;
+    missingUpTo = 0;
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
@@ -135,7 +135,7 @@ final class Courier implements Runnable {
         break;
       }
       if (page.skipsVerdictsFrom(cursor)) {
-        noteExpired(page, Math.max(cursor, Math.max(told, expiredUpTo)), backlog);
+        noteMissing(page, Math.max(cursor, Math.max(told, missingUpTo)), backlog);
         backlog.reach(page.from());
         anyVerdict = true;
       }
@@ -149,9 +149,17 @@ final class Courier implements Runnable {
     return anyVerdict;
   }
 
-  private void noteExpired(VerdictMessage.Page page, long untold, Backlog backlog) {
-    if (page.skipsVerdictsFrom(untold)) {
-      expiredUpTo = Math.max(page.from(), page.completeFrom(null));
+  private void noteMissing(VerdictMessage.Page page, long untold, Backlog backlog) {
+    if (untold < page.lostEnd()) {
+      missingUpTo = page.lostEnd();
+      String summary =
+          "verdicts between cursors %d and %d may have been lost with the disks that held them"
+              .formatted(untold, missingUpTo);
+      backlog.lose(new Loss("lost", untold, missingUpTo, null, summary));
+    }
+    if (untold < page.unexpiredFrom(null)) {
+      long expiredUpTo = Math.max(page.from(), page.unexpiredFrom(null));
+      missingUpTo = Math.max(expiredUpTo, page.lostEnd());
       String whose =
           untold < page.expiredEnd() ? "" : " of " + String.join(", ", page.expiredEnds().keySet());
       String summary =

@@ -27,7 +27,7 @@ record Notification(Subject subject, long from, long next, List<Group> groups, L
   /**
    * Verdicts between two cursors that will not be delivered.
    *
-   * @param cause {@code refused}, {@code expired} or {@code unreadable}
+   * @param cause {@code refused}, {@code expired}, {@code lost} or {@code unreadable}
    * @param id the verdict that was refused
    */
   record Loss(String cause, long from, long next, @Nullable String id, String summary) {}

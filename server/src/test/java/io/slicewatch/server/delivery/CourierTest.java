@@ -115,6 +115,19 @@ class CourierTest {
   }
 
   @Test
+  void aLossOfDisksIsReportedOnceAndWhatIsKeptIsDelivered() throws InterruptedException {
+    log.store(violation(1));
+    log.lostEnd = 1;
+    start("webhook", "");
+
+    assertThat(bodies.take().at("/groups/0/count").asInt()).isEqualTo(1);
+    assertThat(bodies.take().path("undelivered").findValuesAsString("cause"))
+        .containsExactly("lost");
+    log.store(violation(2));
+    assertThat(bodies.take().at("/groups/0/verdicts/0/binding/order").asString()).isEqualTo("o-2");
+  }
+
+  @Test
   void whatAlertmanagerGotIsNoLossWhenItHasExpired() throws InterruptedException {
     log.store(violation(1));
     start("alertmanager", "");

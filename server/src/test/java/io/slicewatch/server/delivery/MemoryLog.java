@@ -25,6 +25,7 @@ final class MemoryLog implements VerdictLog {
   final AtomicInteger crashesLeft = new AtomicInteger();
 
   volatile long firstKept;
+  volatile long lostEnd;
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
 
   void store(Verdict... verdicts) {
@@ -44,7 +45,7 @@ final class MemoryLog implements VerdictLog {
     LockSupport.parkNanos(offsets.isEmpty() ? read.waitNs() : 0);
     List<byte[]> page = offsets.stream().map(offset -> batches.get(offset.intValue())).toList();
     long next = from + offsets.size();
-    return new Page(from, next, end, page, offsets, next, firstKept, Map.of());
+    return new Page(from, next, end, page, offsets, next, firstKept, Map.of(), lostEnd);
   }
 
   @Override

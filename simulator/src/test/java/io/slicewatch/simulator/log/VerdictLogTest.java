@@ -237,7 +237,7 @@ class VerdictLogTest {
     awaitPublished();
     List<Long> ids = new ArrayList<>();
     long quiet = 300_000;
-    Page page = new Page(0, 0, 1, List.of(), List.of(), 0, 0, Map.of());
+    Page page = new Page(0, 0, 1, List.of(), List.of(), 0, 0, Map.of(), 0);
     while (page.next() < page.end()) {
       if (quiet == 300_005) {
         rig.primary().losePower();
