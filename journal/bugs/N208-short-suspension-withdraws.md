@@ -12,4 +12,14 @@ The gap then went back on the promise, which is late news.
 **Test.** `ErrorBoundTest.theGapOfASuspensionStartsAfterEveryPromise`. I first blamed the rounding alone, and two tests of that passed without any fix. The simulator cannot show this, since no application runs while its sender does.
 The tester's script, with nine suspensions, passed once. It shows the bug in most runs, but not in all.
 
-**Cost.** None. **Left.** Emitters of earlier releases, and an adopter, still report such a gap from its own start.
+**Cost.** None.
+
+## An adopter
+
+If the process died with the record written and not yet sent, its adopter could not tell a suspension from a clock that was ahead, and went back on the promise as before.
+
+**Fix.** The record itself says which it was, in a spare bit of spool version 3. The sender and the adopter both go by that.
+
+**Test.** `ErrorBoundTest.anAdopterStartsThatGapAfterEveryPromiseToo`. Without the fix the gap started 0.5 s before the promise, for each death from 0.5 ms to 50 ms after the record. A first draft broke the connection too, and passed without the fix, since no promise got out.
+
+**Left.** An emitter of an earlier release does not say which kind of jump it saw, so its gap may be a clock that was ahead, and counts from its own start. Upgrading the emitter ends that.

@@ -42,5 +42,5 @@ expected to fail, which demanded a verdict for a round that keeps the sentence. 
 - The upgrade starts from a checkpoint, so both releases judge the steps after it. A second outcome there keeps the violation that 0.1.0 stored, and gets a suspect too.
 - Twins that each upgrade their own checkpoint have different cuts until one takes the other's state. One step may then be a true violation in one, and a suspect in the other.
 
-**Left.** Only what no design can know. `hold capture` and `hold capture hold` leave the same stored instance, and the log before the checkpoint is gone. So the missed failure cannot be given its binding, and a suspect for every such
+**Left.** Only what no design can know, which the README's Limits state. `hold capture` and `hold capture hold` leave the same stored instance, and the log before the checkpoint is gone. So the missed failure cannot be given its binding, and a suspect for every such
 instance would blame each settled hold. A cluster that baf7057 upgraded has no record of the cut, and gets no notice.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.FakeLane.Taken;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -68,16 +69,33 @@ class ErrorBoundTest {
     emitEvery(emitter, 5, 300);
     host.whileWarning = () -> emit(host, emitter, host.trueTimeNs());
     host.suspend(forMs);
-    long promiseNs = 0;
+    long promiseNs = promiseBeforeTheGap();
     FakeLane.Source source = host.lane.only();
-    for (int ms = 0;
-        ms < 3000 && source.texts().stream().noneMatch(text -> text.startsWith("CLOCK"));
-        ms++) {
-      promiseNs = source.promiseNs;
-      host.run(1);
-    }
     assertThat(source.texts()).last().asString().startsWith("CLOCK");
     assertThat(source.records.get(source.records.size() - 1).earliestNs()).isGreaterThan(promiseNs);
+  }
+
+  /** The process dies once it has written the record of the jump, and before it has sealed it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 5000, 50000})
+  void anAdopterStartsThatGapAfterEveryPromiseToo(int afterUs) {
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 5, 300);
+    host.whileWarning =
+        () -> {
+          host.whileWarning = () -> {};
+          emit(host, emitter, host.trueTimeNs());
+          host.schedule(afterUs * 1000L, host::killAndAdopt);
+        };
+    host.suspend(500);
+    long promiseBeforeGapNs = promiseBeforeTheGap();
+    host.run(8000);
+
+    List<Taken> records = host.lane.only().records;
+    Taken gap = records.get(records.size() - 1);
+    assertThat(host.lane.only().ending).isEqualTo(Request.Ending.ADOPTED);
+    assertThat(gap.text()).startsWith("CLOCK");
+    assertThat(gap.earliestNs()).isGreaterThan(promiseBeforeGapNs);
   }
 
   @Test
@@ -305,6 +323,19 @@ class ErrorBoundTest {
           .isBetween(event.earliestNs(), event.latestNs());
     }
     return events;
+  }
+
+  /** Runs until a jump is reported, and returns what had been promised just before. */
+  private long promiseBeforeTheGap() {
+    long promiseNs = 0;
+    FakeLane.Source source = host.lane.only();
+    for (int ms = 0;
+        ms < 3000 && source.texts().stream().noneMatch(text -> text.startsWith("CLOCK"));
+        ms++) {
+      promiseNs = source.promiseNs;
+      host.run(1);
+    }
+    return promiseNs;
   }
 
   private static boolean isGap(Taken event) {

@@ -114,7 +114,7 @@ final class Sealer {
    * its record.
    */
   private void sealJump(RingReader.Cursor record, long timeNs) {
-    if (adopted || ownTimes || time.wasAheadAt(record.origin())) {
+    if (!record.wasBehind()) {
       spool.lowerEarliest(record.origin());
     }
     // A lift is exact, where a bound is rounded up.

@@ -368,6 +368,7 @@ public final class Session extends Party {
     }
     warn("its clock or the cluster's has jumped, which makes a gap");
     int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
+    shape |= ownTimes || sender.clusterTime().wasAheadAt(earliestNs) ? 0 : Records.WAS_BEHIND;
     long untilNs = latestNs + (ownTimes ? Protocol.MAX_AHEAD_NS : 0);
     long stamp = Math.max(clock.latestStamp(), clock.ownPromiseNs());
     // A source that has named no time yet is placed where its lane began to wait for it.

@@ -53,6 +53,9 @@ public final class Records {
   /** In a shape: the sender found the event's time or tag to be in the future. */
   static final int FUTURE = 1 << 6;
 
+  /** In the shape of a jump, from version 3 on: the clock was behind, so its promises hold. */
+  public static final int WAS_BEHIND = FUTURE;
+
   private static final DropReason[] REASONS = DropReason.values();
 
   private static final long MOMENT = Long.MIN_VALUE / 2;

@@ -272,6 +272,11 @@ public final class RingReader {
       return (shape() & Records.FUTURE) != 0;
     }
 
+    /** Of a jump: see {@link Records#WAS_BEHIND}. */
+    public boolean wasBehind() {
+      return (shape() & Records.WAS_BEHIND) != 0;
+    }
+
     public int bodyLength() {
       return length - headerBytes - giverBytes();
     }
