@@ -122,7 +122,7 @@ A timer that spans an outage is wrong by the election's true error, which no eve
 | **Make the true error small** | Chosen. A machine that stayed up now uses its monotonic clock, where its uptime had steps of 10 ms. A wall clock counts as borne out only within 1 ms of a witness's interval, where it was 20 ms |
 | **State the error until a prompt vote has checked it** | Chosen too. With 26 ms of delay one way, and a leader that had no time of its own, time came back 13 ms ahead. Nodes now keep their own estimate for a minute, and the leader moves to the first that reaches it promptly |
 | **Give a wall clock no allowance for drift** | Chosen later. The allowance had let a wall clock that was set by 20 ms pass after an outage of 20 s, and a capture with 8 ms to spare was then late. Running nodes follow monotonic clocks with all their drift, so following one through an outage adds no error |
-| **Log a gap if the wall clocks are wrong and every witness is rough** | Chosen too. It takes a restart of every machine, wrong wall clocks and a slow network at once, which is too rare to earn the finding of races a second input. Rough first meant 2 ms, and one simulator seed in 50 then had that gap. In 14 of 16 that we looked at, the witness was good to between 2 and 15 ms, as loaded real machines are. So it means 20 ms, and an error below that is still not carried |
+| **Log a gap if the wall clocks are wrong and every witness is rough** | Chosen too. It takes a restart of every machine, wrong wall clocks and a slow network at once, which is too rare to earn the finding of races a second input. Rough first meant 2 ms, and one simulator seed in 50 then had that gap. In 14 of 16 that we looked at, the witness was good to between 2 and 15 ms, as loaded real machines are. So it meant 20 ms, and an error below that was not carried. Since [N490](bugs/N490-time-comes-back-10-ms-behind.md), any error over 2 ms is that gap |
 
 Two more seeds showed elections that were wrong by seconds. In one, an emitter that had been suspended for 5 s bore out a wall clock that
 had been set back by 5 s, and outvoted four right nodes. A later witness now wins over that. In the other, every clock had gone back and

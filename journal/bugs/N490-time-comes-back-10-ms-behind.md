@@ -1,6 +1,6 @@
 # N490: cluster time once came back 10 ms behind after an outage
 
-State: partly fixed
+State: fixed
 
 **Found by** the fault check, in one run on four busy cores: `faultcheck/run local --seed 1 --seconds 180 --partitions --rate 2000 --sources 8`.
 
@@ -14,4 +14,17 @@ Rounding alone can use up that step, so any pause between the two readings chose
 
 **Test.** `ClockHolesTest.aBusyNodeStillTakesTheTimeFromItsMonotonicClock`.
 
-**Left.** Nodes do not log their votes, so that cause is not proved. A vote that was slow on the network could have shifted the time as far.
+## The whole kind
+
+That cause was never proved. A vote that was slow on the network, a coarse uptime or an emitter on a busy machine could each shift the time by up to 20 ms, and nothing covered that.
+
+**Fix.** Each vote says how exactly its witness was set and read. A wall clock that a witness bears out has that error too, and its distance from the witness. The leader adds half the vote's trip, and takes the most exact of the votes that agree.
+If that one may be over 2 ms off, the leader waits for better votes until the election is 1.5 s old. It then calls the time a guess, which is a `clock` gap for the rules that measure time. It logs every vote with the result.
+
+**Weighed.** Widening all bounds for as long as the longest timer would spare the gap. But it would make races of healthy traffic for days, and each new leader would have to inherit it.
+
+**Tests.** `ClockElectionTest.aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess` and `aDelayedOrCoarseVoteWaitsForAnExactOne`, and `ClockHolesTest.anOutageThatOnlyACoarseUptimeMeasuredIsAGap`.
+
+**Cost.** A restart of every machine is now a gap also if the emitters that ran on can be read only to between 2 and 20 ms, as on loaded machines. If only the nodes restart, the leader's own monotonic clock is exact, and there is no gap.
+
+**Left.** This covers an election in which no clock is running. A restarted leader that takes the time from a running node can still be off by half that vote's trip. It states that error for up to a minute, but a timer that spans the election does not carry it.

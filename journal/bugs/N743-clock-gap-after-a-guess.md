@@ -1,14 +1,22 @@
 # N743: after a guess of the time that is far behind, a clock gap withdraws true violations
 
-State: open
+State: fixed
 
 **Found by** the simulator, in seed 97001834.
 
-**How it showed.** `TRACE_ORDER`: a true violation from 2 s before the first outage was reported, and later withdrawn.
+**How it showed.** `TRACE_ORDER`: a true violation from 2 s before the first outage was reported, and later withdrawn. It did not vanish: it stayed listed, and its withdrawal, which has its message and evidence, goes to every destination of violations.
 
 **Cause.** A source crashed during the outages, and the cluster then guessed a time 47 s behind. The events of its adopted spool got bounds that cover both times, which is a `clock` gap.
-`SourceGaps.stretch` stops such a gap at the source's promise only while that is before the guess. Here that held for two frames. Then the events' times took the promise past the guess, and each later gap reached back 46 s.
+`SourceGaps.stretch` stopped such a gap at the source's promise only while that was before the guess. Here that held for two frames. Then the events' times took the promise past the guess, and each later gap reached back 46 s.
 
 **Weighed.** Stopping every such gap at the guess. But a source whose clock was ahead has promised too much, and its gap must reach back. The lane cannot tell the two apart, and a mistake would leave a false violation.
 
-**Left.** The needless withdrawal. The seed is in `seeds.csv`.
+**Fix.** The lane keeps each source's last promise from before the guess, and no `clock` gap of that source starts earlier.
+That promise could be far too late in one way: the lane moves it on by itself while it holds back a record from the future. So a held record whose bound is over 1 s is now a gap at once, and not only when it is taken.
+Holding the promise back instead would have stalled the source's rules for up to a minute.
+
+**Tests.** `GuessedTimeTest.norDoThoseThatWereEmittedLongIntoTheOutage`, and the seed, which has no excuse now. The gap for a held record has no test of its own.
+
+**Cost.** Two numbers for each source, in memory. The gap for a held record is for all of its source's types.
+
+**Left.** The kept promise is not logged. If the lane fails over again after the source's promise has passed the guess, a later gap reaches back as before, which is the safe side.

@@ -220,6 +220,20 @@ class ClockHolesTest {
     assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(2 * MS));
   }
 
+  /** The monotonic clocks disagree with the uptimes, so only those have measured the outage. */
+  @Test
+  void anOutageThatOnlyACoarseUptimeMeasuredIsAGap() {
+    run(5000);
+    cluster.hosts().forEach(Host::kill);
+    setWallClocks(900);
+    run(5000);
+    cluster.hosts().forEach(host -> host.loseUptime(Duration.ofMillis(30)));
+    cluster.hosts().forEach(cluster::boot);
+    run(10_000);
+    assertNoFalseViolation();
+    assertThat(rulesWithAClockGap()).contains("settled").doesNotContain("locked");
+  }
+
   private static void storeClockAs(Class<? extends Record> format, Host host) {
     Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
     files.put(

@@ -86,6 +86,28 @@ class GuessedTimeTest extends ClusterScenario {
     assertOnlyTheOldOrderIsAViolationBesideTheGap();
   }
 
+  /** Their times are later than the guess, so the source's promise passes it while they wait. */
+  @Test
+  void norDoThoseThatWereEmittedLongIntoTheOutage() {
+    Application shop = connect("shop", "order", "settle");
+    run(10_000);
+    shop.emit("order", Map.of("id", "old"));
+    run(3000);
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    run(20_000);
+    shop.emit("settle", Map.of("id", "other"));
+    run(500);
+    shop.kill();
+    run(20_000);
+    cluster.hosts().forEach(cluster::boot);
+    run(8000);
+    shop.boot();
+    run(90_000);
+
+    assertOnlyTheOldOrderIsAViolationBesideTheGap();
+  }
+
   private void assertOnlyTheOldOrderIsAViolationBesideTheGap() {
     assertThat(subscriber.violations())
         .extracting(Verdict::binding)

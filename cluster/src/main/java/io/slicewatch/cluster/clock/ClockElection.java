@@ -2,6 +2,7 @@ package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.clock.ClockVote.Basis;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,6 +50,11 @@ final class ClockElection {
 
     long halfTripNs() {
       return result.errorNs() - vote.errorNs();
+    }
+
+    /** How far a witnessed vote may be off, through its witness and its trip. */
+    long looseNs() {
+      return vote.measuredErrorNs() + halfTripNs();
     }
   }
 
@@ -126,11 +132,11 @@ final class ClockElection {
     List<Counted> rough = with(Basis.ROUGH, possible);
     List<Counted> contrary = Stream.concat(corrected.stream(), rough.stream()).toList();
     if (!confirmed.isEmpty()) {
-      return resultOf(unlessBehind(middleOf(confirmed), contrary), corrected);
+      return resultOf(unlessBehind(middleOf(confirmed), contrary), corrected, waitedNs);
     } else if (floorNs != 0 && waitedNs < WITNESS_WAIT_NS) {
       return null;
     } else if (!contrary.isEmpty()) {
-      return resultOf(latestOf(contrary), corrected);
+      return resultOf(latestOf(contrary), corrected, waitedNs);
     } else if (!possible.isEmpty()) {
       // Wall clocks that were set in an outage look just like a longer or a shorter one.
       Result unmeasured = mostExactOf(byWallClocks(possible));
@@ -178,14 +184,48 @@ final class ClockElection {
   }
 
   /** A rough vote yields to a better one that agrees with it, and without one is a guess. */
-  private Result resultOf(Counted chosen, List<Counted> better) {
+  private @Nullable Result resultOf(Counted chosen, List<Counted> better, long waitedNs) {
     if (chosen.vote().basis() != Basis.ROUGH) {
-      return mostExactOf(chosen);
+      return exactOrGuessed(chosen, waitedNs);
     }
     List<Counted> agreeing = better.stream().filter(other -> agree(chosen, other)).toList();
     return agreeing.isEmpty()
         ? new Result(chosen.offsetNs(), chosen.result().errorNs(), true)
-        : mostExactOf(latestOf(agreeing));
+        : exactOrGuessed(latestOf(agreeing), waitedNs);
+  }
+
+  /**
+   * No event's bound covers what a timer gains or loses over an outage. So the time is that of a
+   * witnessed vote whose error is negligible. If none comes in time, it is a guess.
+   */
+  private @Nullable Result exactOrGuessed(Counted chosen, long waitedNs) {
+    Counted best =
+        witnessed()
+            .filter(other ->
+                Math.abs(other.offsetNs() - chosen.offsetNs())
+                    <= chosen.looseNs() + other.looseNs() + NEGLIGIBLE_NS)
+            .min(Comparator.comparingLong(Counted::looseNs))
+            .orElse(chosen);
+    if (best.looseNs() <= NEGLIGIBLE_NS) {
+      return best.result();
+    }
+    Result likely = mostExactOf(chosen);
+    return waitedNs < WITNESS_WAIT_NS ? null : new Result(likely.offsetNs(), likely.errorNs(), true);
+  }
+
+  /** Describes each vote for the log, by how far it is from a result. */
+  List<String> describeVotes(Result result) {
+    List<String> lines = new ArrayList<>();
+    votes.forEach((node, counted) ->
+        lines.add(
+            "node %d: %s, %+d us, measured within %d us, half trip %d us"
+                .formatted(
+                    node,
+                    counted.vote().basis(),
+                    (counted.offsetNs() - result.offsetNs()) / 1000,
+                    counted.vote().measuredErrorNs() / 1000,
+                    counted.halfTripNs() / 1000)));
+    return lines;
   }
 
   private static boolean agree(Counted one, Counted other) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's care of cluster time, for which its own clock is the reference. A leader that was a
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Lean} towards their median.
  */
 public final class ClockKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockKeeper.class);
   private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();
 
   /** Having caught up with the others, it may still be behind by their error. */
@@ -126,6 +129,10 @@ public final class ClockKeeper {
       long shiftNs = election.shiftNs(result);
       uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
       keep(nowNs, 0);
+      LOG.info(
+          "Cluster time was {} from the votes {}",
+          result.isGuess() || isReset ? "guessed" : "set",
+          election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
       reviewElection(vote, (nowNs - notBeforeNs) / 2, nowNs);
     }

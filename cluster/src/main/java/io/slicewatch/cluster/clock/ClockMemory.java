@@ -127,6 +127,7 @@ public final class ClockMemory {
           Basis.RUNNING,
           nowNs,
           errorNs,
+          0,
           nowNs,
           context.wallNs(),
           clock.guess(),
@@ -161,13 +162,22 @@ public final class ClockMemory {
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);
-    if (middle.nowNs() - byWallNs <= middle.errorNs() + AGREEMENT_NS
-        && best.stream().anyMatch(one -> bearsOut(one, byWallNs))) {
-      return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
+    Optional<Witness> bearing =
+        best.stream()
+            .filter(one -> bearsOut(one, byWallNs))
+            .min(Comparator.comparingLong(Witness::measuredErrorNs));
+    if (middle.nowNs() - byWallNs <= middle.errorNs() + AGREEMENT_NS && bearing.isPresent()) {
+      Witness witness = bearing.get();
+      long wallErrorNs = Math.abs(byWallNs - witness.nowNs()) + witness.measuredErrorNs();
+      boolean isWitnessBetter = witness.isExact() && wallErrorNs > ClockElection.NEGLIGIBLE_NS;
+      long nowNs = isWitnessBetter ? witness.nowNs() : byWallNs;
+      return new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
+          .measuredWithin(isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs);
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
-    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess);
+    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
+        .measuredWithin(middle.measuredErrorNs());
   }
 
   /**

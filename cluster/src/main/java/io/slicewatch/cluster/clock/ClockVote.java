@@ -4,6 +4,7 @@ package io.slicewatch.cluster.clock;
  * What one node takes the cluster's time to be.
  *
  * @param errorNs the most that this is wrong by, if its basis is right
+ * @param measuredErrorNs for a vote that rests on a witness, how exactly that was set and read
  * @param floorNs cluster time has certainly been this late
  * @param wallNs the node's wall clock at the same moment
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
@@ -14,6 +15,7 @@ public record ClockVote(
     Basis basis,
     long nowNs,
     long errorNs,
+    long measuredErrorNs,
     long floorNs,
     long wallNs,
     Guess guess,
@@ -21,7 +23,13 @@ public record ClockVote(
     boolean isBehindWitness) {
   /** Makes the vote of a node whose clock is not set. */
   ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, Guess guess) {
-    this(basis, nowNs, errorNs, floorNs, wallNs, guess, 0, false);
+    this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false);
+  }
+
+  /** The same vote, by a witness that was set and read this exactly. */
+  ClockVote measuredWithin(long withinNs) {
+    return new ClockVote(
+        basis, nowNs, errorNs, withinNs, floorNs, wallNs, guess, witnessedNs, isBehindWitness);
   }
 
   /**

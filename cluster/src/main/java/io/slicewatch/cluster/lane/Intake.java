@@ -153,6 +153,7 @@ final class Intake {
           && (timeNs > aheadNs || !Reply.Credit.covers(horizonNs, timeNs, cursor.earlyNs()))
           && (timeNs <= wildNs || horizonNs < nowNs)) {
         logRun(source, frame);
+        logUnsureOfHeld(source);
         long errorNs = source.unstatedErrorNs > 0 ? source.unstatedErrorNs : Protocol.MAX_ERROR_NS;
         watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);
         watch.heldBack(source);
@@ -324,6 +325,17 @@ final class Intake {
       unsureTypes.clear();
       unsureFromNs = Long.MAX_VALUE;
       unsureUntilNs = 0;
+    }
+  }
+
+  /**
+   * The frontier goes on while the cursor's record is held. If that may truly have happened long
+   * before its time, so may those after it, and the gap must be logged before an outage can come.
+   */
+  private void logUnsureOfHeld(Source source) {
+    if (cursor.earlyNs() > Protocol.MAX_ERROR_NS && earliestNs() > source.heldUnsureUntilNs) {
+      source.heldUnsureUntilNs = cursor.timeNs();
+      stretch(source, source.awaitedTypes(), earliestNs(), cursor.timeNs(), Gap.Reason.CLOCK);
     }
   }
 

@@ -118,6 +118,12 @@ final class Source {
   /** For a part of a post: its events are later than this, however wide their bounds. */
   long happenedAfterNs;
 
+  /** Its last promise from before a guess of the time, or 0. No clock gap of it starts earlier. */
+  long promiseBeforeGuessNs;
+
+  /** The end of the gap that was logged for its held records whose times are uncertain, or 0. */
+  long heldUnsureUntilNs;
+
   /** Whether the events that are passing can have overtaken none that was judged. */
   boolean overtakesNothing;
 

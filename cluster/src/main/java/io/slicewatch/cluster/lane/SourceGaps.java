@@ -190,11 +190,19 @@ final class SourceGaps {
     return isMassLoss;
   }
 
+  /** Call this before a source's promise rises, as it may then pass the last guess of the time. */
+  void keepPromiseBeforeGuess(Source source) {
+    if (source.promiseNs < clock.guess().atNs()) {
+      source.promiseBeforeGuessNs = source.promiseNs;
+    }
+  }
+
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
     // A cluster that has had to guess the time since is the one that contradicts the promise.
-    boolean keepsPromise = reason == Gap.Reason.CLOCK && clock.guess().atNs() > source.promiseNs;
-    long sinceNs = keepsPromise ? Math.max(fromNs, source.promiseNs + 1) : fromNs;
+    keepPromiseBeforeGuess(source);
+    long sinceNs =
+        reason == Gap.Reason.CLOCK ? Math.max(fromNs, source.promiseBeforeGuessNs + 1) : fromNs;
     stretch(new Gap(source.gapId, source.info.name(), types, sinceNs, reason), untilNs);
   }
 

@@ -154,6 +154,7 @@ final class Watch {
   /** Takes a promise. One that is stuck in the past is as good as silence. */
   void promised(Source source, long promiseNs, long nowNs) {
     if (promiseNs > source.promiseNs) {
+      gaps.keepPromiseBeforeGuess(source);
       source.promiseNs =
           Math.max(source.promiseNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
       reached(source, source.promiseNs);

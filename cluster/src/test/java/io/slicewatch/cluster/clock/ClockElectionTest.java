@@ -6,6 +6,8 @@ import io.slicewatch.cluster.clock.ClockVote.Basis;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClockElectionTest {
   private static final long MS = 1_000_000;
@@ -71,6 +73,28 @@ class ClockElectionTest {
     election.count(2, vote(Basis.CORRECTED, 0, 11), 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, 11 * MS, false));
+  }
+
+  /** The leader has only a wrong wall clock, and the other's vote is delayed or coarse. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "9, 0, true", "26, 0, true", "0, 10, true", "3, 1, true"})
+  void aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess(int tripMs, int withinMs, boolean isGuess) {
+    ClockElection election = new ClockElection(0, -2000 * MS);
+    election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS), -tripMs * MS, 0);
+    assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).isGuess())
+        .isEqualTo(isGuess);
+  }
+
+  @Test
+  void aDelayedOrCoarseVoteWaitsForAnExactOne() {
+    ClockElection election = new ClockElection(0, 0);
+    election.count(0, vote(Basis.CORRECTED, -9, 10).measuredWithin(10 * MS), 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 1), -8 * MS, 0);
+    assertThat(election.result(List.of(0, 1), 0)).isNull();
+    election.count(1, vote(Basis.CORRECTED, 0, 1), 0, 0);
+    assertThat(election.result(List.of(0, 1), 0))
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
   }
 
   private static long mistakeOf(ClockVote own, ClockVote other) {
