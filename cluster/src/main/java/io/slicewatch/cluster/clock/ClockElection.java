@@ -210,7 +210,9 @@ final class ClockElection {
       return best.result();
     }
     Result likely = mostExactOf(chosen);
-    return waitedNs < WITNESS_WAIT_NS ? null : new Result(likely.offsetNs(), likely.errorNs(), true);
+    return waitedNs < WITNESS_WAIT_NS
+        ? null
+        : new Result(likely.offsetNs(), likely.errorNs(), true);
   }
 
   /** Describes each vote for the log, by how far it is from a result. */

@@ -7,16 +7,19 @@ import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictPublisher;
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,6 +37,13 @@ final class Home implements VerdictSink {
   final Mishaps mishaps = new Mishaps(this);
   final Storms storms = new Storms();
   Sources sources;
+
+  /**
+   * Whether the twin may have upgraded another checkpoint, and so may only suspect what this copy
+   * proves. Violations then take the place of their suspects in the verdict log.
+   */
+  boolean twinMayDoubt;
+
   private InputSources inputSources;
   private ClusterMap map;
   private Program program;
@@ -135,7 +145,17 @@ final class Home implements VerdictSink {
 
   @Override
   public void accept(Verdict verdict) {
-    accept(verdict, null);
+    accept(verdict, twinMayDoubt && verdict.isViolation() ? gapSuspectOf(verdict) : null);
+  }
+
+  /** Returns the ID that a violation's step has while gaps leave it in doubt. */
+  @Nullable VerdictId gapSuspectOf(Verdict violation) {
+    for (RuleVersion rule : program.rulesNamed(violation.rule().name()).reversed()) {
+      if (rule.key() == violation.rule().version() && rule.fromNs() <= violation.timeNs()) {
+        return Verdicts.gapSuspectId(violation, Binding.of(rule, violation.binding()), rule);
+      }
+    }
+    return null;
   }
 
   /** Takes a verdict that may also stand for a later one, which has another ID. */

@@ -3,12 +3,9 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
-import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
-import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.scout.Scout;
 import io.slicewatch.rules.program.RuleVersion;
@@ -97,16 +94,12 @@ final class Scouting {
    */
   private void publish(Verdict found, Engine engine) {
     long cutNs = found.timeNs();
-    VerdictId suspect = null;
     for (RuleVersion rule : engine.program().rulesNamed(found.rule().name())) {
       if (rule.key() == found.rule().version()) {
         cutNs = Math.min(cutNs, Math.max(rule.fromNs(), engine.cutNs(rule.index())));
-        if (rule.fromNs() <= found.timeNs()) {
-          suspect = Verdicts.gapSuspectId(found, Binding.of(rule, found.binding()), rule);
-        }
       }
     }
-    home.accept(found.decidedAt(cutNs), suspect);
+    home.accept(found.decidedAt(cutNs), home.gapSuspectOf(found));
   }
 
   /** Tells the twin how a stall is going, and once that it is over. */

@@ -61,6 +61,7 @@ final class TwinDigests {
 
   void setUpgrade(long ofState) {
     upgrade = ofState;
+    home.twinMayDoubt = ofState != 0;
   }
 
   /** The first time after a cut at which a rule stops. */
@@ -143,6 +144,7 @@ final class TwinDigests {
     compared++;
     if (digest.digest() == heard.digest.digest()) {
       upgrade = Math.max(upgrade, heard.digest.upgrade());
+      home.twinMayDoubt = false;
       return true;
     }
     long ownNs = Objects.requireNonNullElse(digest.lossNs(), NO_LOSS);

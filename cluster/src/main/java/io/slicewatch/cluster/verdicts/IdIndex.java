@@ -117,6 +117,7 @@ final class IdIndex {
       if (claimed != null) {
         // Nobody asks whether a claim is new.
         add(new Lookup(), 0, IdKey.of(verdict.timeNs(), claimed.high(), claimed.low()));
+        claimSuspect(verdict);
       }
     }
     readWanted();
@@ -130,10 +131,15 @@ final class IdIndex {
   void claimSuspects(byte[] batch) {
     for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
       if (verdict.model().isViolation()) {
-        VerdictId suspect = Verdicts.suspectId(new VerdictId(verdict.idHigh(), verdict.idLow()));
-        add(new Lookup(), 0, IdKey.of(verdict.timeNs(), suspect.high(), suspect.low()));
+        claimSuspect(verdict);
       }
     }
+  }
+
+  /** Takes the ID that a violation has as a suspect for any reason but a gap. */
+  private void claimSuspect(VerdictBatch violation) {
+    VerdictId suspect = Verdicts.suspectId(new VerdictId(violation.idHigh(), violation.idLow()));
+    add(new Lookup(), 0, IdKey.of(violation.timeNs(), suspect.high(), suspect.low()));
   }
 
   /** Whether its disk is so far behind that nothing more should be added for now. */

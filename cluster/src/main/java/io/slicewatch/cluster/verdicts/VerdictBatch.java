@@ -137,7 +137,7 @@ public final class VerdictBatch {
   }
 
   /** The other ID that the verdict takes, if any. */
-  @Nullable VerdictId claimed() {
+  public @Nullable VerdictId claimed() {
     return claim == 0
         ? null
         : new VerdictId((long) LONG.get(bytes, claim), (long) LONG.get(bytes, claim + 8));

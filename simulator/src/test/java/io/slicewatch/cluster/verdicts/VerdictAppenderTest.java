@@ -143,6 +143,20 @@ class VerdictAppenderTest implements Log, Actor {
     assertThat(entries).hasSize(1);
   }
 
+  @Test
+  void norIsOneThatClaimsItsSuspectUnderAGap() {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(verdict(0, 7), verdict(1, 7).id());
+    publish(builder.take());
+    settle();
+    builder.add(Verdicts.suspect(verdict(0, 7), "upgrade: a round may be unseen", List.of()));
+
+    appender.publish(Address.shard(0, 2), new Publish(0, builder.take()));
+    world.runUntil(() -> entries.size() > 1, Duration.ofSeconds(1));
+
+    assertThat(entries).hasSize(1);
+  }
+
   private VerdictAppender lead(long memoryBytes) {
     return new VerdictAppender(context, this, runs, memoryBytes, () -> false);
   }

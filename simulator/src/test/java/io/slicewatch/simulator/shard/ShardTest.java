@@ -18,6 +18,8 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
@@ -287,6 +289,48 @@ class ShardTest {
       assertThat(askers).contains(own);
       assertThat(rig.status(rig.copies().getFirst()).phase()).isEqualTo("running");
       assertThat(rig.status(rig.copies().getFirst()).digestMismatches()).isZero();
+    }
+  }
+
+  @Test
+  void untilUpgradedTwinsHaveAgreedAViolationTakesThePlaceOfItsSuspect() {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 1, 1, 2 << 20, Duration.ofSeconds(30)))) {
+      Map<String, Boolean> claims = new TreeMap<>();
+      List<ShardMessage.Digest> digests = new ArrayList<>();
+      rig.world
+          .network()
+          .addObserver((_, _, message) -> {
+            if (message instanceof ShardMessage.Digest digest) {
+              digests.add(digest);
+            } else if (message instanceof VerdictMessage.Publish publish) {
+              for (VerdictBatch batch = new VerdictBatch(publish.batch()); batch.next(); ) {
+                claims.put(batch.verdict().binding().get("id"), batch.claimed() != null);
+              }
+            }
+          });
+      Application source = rig.source("till", "pay", "ping");
+      rig.await(() -> digests.size() > 1);
+      // An equal digest hands on the name of an upgrade, which the next checkpoints store.
+      ShardMessage.Digest real = digests.getFirst();
+      for (ShardCopy copy : rig.copies()) {
+        Address own = ShardRig.address(copy);
+        requireNonNull(rig.world.host(own.node()).actor(own))
+            .receive(own, new ShardMessage.Digest(real.cutNs(), real.digest(), null, 1));
+      }
+      rig.play(10_000, 90, i -> pay(source, i));
+      rig.world.network().setFilter((_, _, message) -> message instanceof ShardMessage.Digest);
+      rig.cluster.hosts().forEach(Host::kill);
+      rig.cluster.hosts().forEach(rig.cluster::boot);
+      source.emit("ping", Map.of("id", "apart"));
+      rig.run(15);
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(15);
+      source.emit("ping", Map.of("id", "agreed"));
+      rig.run(5);
+
+      assertThat(claims).isEqualTo(Map.of("apart", true, "agreed", false));
+      assertThat(rig.violated("pinged", "id")).containsExactly("apart", "agreed");
     }
   }
 
