@@ -322,8 +322,10 @@ class ShardTest {
       rig.world.network().setFilter((_, _, message) -> message instanceof ShardMessage.Digest);
       rig.cluster.hosts().forEach(Host::kill);
       rig.cluster.hosts().forEach(rig.cluster::boot);
+      // Until the wait for newcomers is over, violations are the scout's, which all claim.
+      rig.run(40);
       source.emit("ping", Map.of("id", "apart"));
-      rig.run(15);
+      rig.run(5);
       rig.world.network().setFilter((_, _, _) -> false);
       rig.run(15);
       source.emit("ping", Map.of("id", "agreed"));
