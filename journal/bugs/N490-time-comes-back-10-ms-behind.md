@@ -25,6 +25,9 @@ If that one may be over 2 ms off, the leader waits for better votes until the el
 
 **Tests.** `ClockElectionTest.aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess` and `aDelayedOrCoarseVoteWaitsForAnExactOne`, and `ClockHolesTest.anOutageThatOnlyACoarseUptimeMeasuredIsAGap`.
 
+**What it uncovered.** For some seconds after an outage, emitters' bounds are wide, so a second outage then is a guess too. After two guesses in a row, the gap started at the lane's frontier, from before any of them, and seeds 61000279, 94000584 and 140000029 had needless suspects.
+A guess within 30 s of another now keeps that one's last sure time.
+
 **Cost.** A restart of every machine is now a gap also if the emitters that ran on can be read only to between 2 and 20 ms, as on loaded machines. If only the nodes restart, the leader's own monotonic clock is exact, and there is no gap.
 
 **Left.** This covers an election in which no clock is running. A restarted leader that takes the time from a running node can still be off by half that vote's trip. It states that error for up to a minute, but a timer that spans the election does not carry it.
