@@ -19,4 +19,4 @@ starts at its predecessor's promise, so that repeating it is no sign of life.
 
 **Test.** `PostedBridgesTest.aBridgeThatKeepsRestartingWithoutGettingOnCountsAsSilent`.
 
-**Cost.** It is not logged, so a failover gives one more wait. A bridge that repeats an event at each start is [N667](N667-bridge-repeats-an-event.md).
+**Cost.** It is not logged, so a failover gives one more wait. Backpressure counted as silence until [N800](N800-backpressure-inherited-as-silence.md). A bridge that repeats an event at each start is [N667](N667-bridge-repeats-an-event.md).

@@ -27,4 +27,18 @@ applied twice under new numbers. Answering with backpressure was also rejected, 
 **Cost.** A node that has not heard of a change of rules that a lane has marked answers posts with 503, after 5 s. That takes a controller that fails
 in the middle of a change, or a node that is cut off from it. The forwarded post has one more number.
 
-**Left.** Until the effective time is fixed, a node can only guess it. So a change of an event's `from` takes effect up to about 0.1 s off that time.
+## An edit of a `from`
+
+It took effect when a node heard of the change, and not at the effective time. Until that time was fixed the node guessed it, and it read lines without times by the newest spellings. So JSON with the old spelling
+was ignored too early, with no gap: for about 0.1 s, or for as long as a lane that was down held the change up.
+
+**Fix.** While a pending change respells an event or a field, or gives a spelling to another event, a node reads no JSON until the effective time has passed (`Readings.areAboutToChange`). A line without a time is then read by the spellings of its arrival.
+
+| Way | Why not |
+|---|---|
+| Accept both spellings around the change | Wrong when two events swap spellings, and a sender that writes both would count twice |
+| Make a gap of each line whose spelling differs | Every such edit under traffic would leave suspects, though nothing had failed |
+
+**Tests.** `ReadingsTest` and `JsonAcrossChangesTest.anEditOfASpellingTakesEffectAtItsStatedTime`.
+
+**Cost.** Such an edit holds all posts and relays until every lane has logged its marker. If that takes over 5 s they get 503, which for posts without times is a `delayed` gap. Other changes hold nothing.

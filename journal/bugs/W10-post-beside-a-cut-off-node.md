@@ -17,4 +17,4 @@ Only reporting that stretch was weighed. The false violation would have stood fo
 
 **Cost.** A holder that is lost for good makes failures on posted types suspects until an operator acts. `status` names it.
 
-**Left.** A node without a lease that is cut off, and restarts or dies before it is heard again, tells nobody. Its clients count as having reached no node. The restart is [N684](N684-cut-off-node-restarts.md).
+**Left.** A node without a lease that is cut off, and is lost with its disk before it is heard again, tells nobody. Its clients count as having reached no node. One that only restarts [does tell](N684-cut-off-node-restarts.md).

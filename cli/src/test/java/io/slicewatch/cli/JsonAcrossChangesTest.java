@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,30 @@ class JsonAcrossChangesTest {
     post(line("shipped", "unpaid"));
 
     assertThat(judged("paid_first", "unpaid")).containsExactly("violation unpaid");
+  }
+
+  /** Each post has the old spelling once and the new one twice, so its answer tells which held. */
+  @Test
+  void anEditOfASpellingTakesEffectAtItsStatedTime() {
+    apply(PAID_FIRST.formatted("v0"), true);
+    for (int edit = 1; edit <= 4; edit++) {
+      String path = edit % 2 == 0 ? "/v1/events" : "/v1/events?on_arrival=true";
+      String lines = line("v" + (edit - 1), "a") + line("v" + edit, "b") + line("v" + edit, "c");
+      String rules = PAID_FIRST.formatted("v" + edit);
+      api.post(path, lines);
+      CompletableFuture<JsonNode> applied = CompletableFuture.supplyAsync(() -> apply(rules, true));
+      List<JsonNode> answers = new ArrayList<>();
+      while (!applied.isDone()) {
+        answers.add(api.post(path, lines).json());
+      }
+      Instant effective = Instant.parse(applied.join().path("effective").asString());
+
+      assertThat(answers)
+          .filteredOn(answer -> answer.has("time"))
+          .filteredOn(answer -> Instant.parse(answer.path("time").asString()).isBefore(effective))
+          .allMatch(answer -> answer.path("ignored").asInt() == 2);
+      assertThat(api.post(path, lines).json().path("ignored").asInt()).isEqualTo(1);
+    }
   }
 
   @ParameterizedTest

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class NewerFolderTest {
   @ParameterizedTest
-  @ValueSource(strings = {"clock", Consensus.FOLDER + "/1"})
+  @ValueSource(strings = {"clock", "kept-out", Consensus.FOLDER + "/1"})
   void aFileOfANewerReleaseIsRefusedForGoodBeforeAnythingIsWritten(
       String name, @TempDir Path folder) throws IOException {
     byte[] record = {99};

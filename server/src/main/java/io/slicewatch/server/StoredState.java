@@ -2,6 +2,9 @@ package io.slicewatch.server;
 
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.lane.UnloggedPosts;
+import io.slicewatch.cluster.lane.UnreadyPosts;
+import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -22,8 +25,10 @@ public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) 
   /** Also refuses the small files of a newer release, before the node writes anything. */
   public static StoredState of(DataFolder folder) throws IOException {
     Path state = folder.state();
-    if (Files.isRegularFile(state.resolve(ClockMemory.PATH))) {
-      ClockMemory.checkFormat(Files.readAllBytes(state.resolve(ClockMemory.PATH)));
+    for (String name : List.of(ClockMemory.PATH, UnloggedPosts.PATH, UnreadyPosts.PATH)) {
+      if (Files.isRegularFile(state.resolve(name))) {
+        StoredRecords.checkFormat(Files.readAllBytes(state.resolve(name)));
+      }
     }
     List<Path> maps = filesUnder(state.resolve(Consensus.FOLDER), Long.MAX_VALUE);
     for (Path file : maps) {

@@ -11,9 +11,10 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Port;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,17 +99,81 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N684")
   void soDoesANodeWithoutALeaseThatRestartedWhileItWasCutOff() {
     turnAwayACaptureBehindACut(false);
     run(10_000);
-    world.host(troubled).kill();
-    cluster.boot(world.host(troubled));
+    restartTroubled();
     run(30_000);
     world.network().healAll();
     post(healthy, "capture", "a");
 
     assertOnlyAPlantedViolationStands();
+  }
+
+  /** The node's long absence is no gap, so a violation of that time stands. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orOneThatLostPowerJustAfterItsAnswerOrBeforeIt(boolean hasAnswered) {
+    cluster.openPorts();
+    if (hasAnswered) {
+      turnAwayACaptureBehindACut(false);
+    } else {
+      post(healthy, "hold", "a");
+      run(1500);
+      world.network().isolate(troubled);
+      offerCapture();
+      run(1000);
+    }
+    world.host(troubled).losePower();
+    plant();
+    assertThat(standing()).containsExactly("a", "planted");
+    cluster.boot(world.host(troubled));
+    world.network().healAll();
+    run(20_000);
+
+    assertThat(standing()).as("%s", subscriber.verdicts()).containsExactly("planted");
+  }
+
+  @Test
+  void orOneThatTurnedThePostAwayInAProcessThatWasNeverReady() {
+    cluster.openPorts();
+    world.network().isolate(troubled);
+    restartTroubled();
+    run(30_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    List<Message> answers = offerCapture();
+    run(10_000);
+    assertThat(answers).containsExactly(new Port.Unavailable());
+    restartTroubled();
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void aStretchThatTheLanesHaveLoggedIsNotToldAgainAfterARestart() {
+    turnAwayACaptureBehindACut(false);
+    world.network().healAll();
+    run(40_000);
+    List<Message> sent = new ArrayList<>();
+    world.network().addObserver((_, _, message) -> sent.add(message));
+    restartTroubled();
+    run(10_000);
+
+    assertThat(sent).noneMatch(PostDesk.Logged.class::isInstance);
+  }
+
+  private void restartTroubled() {
+    world.host(troubled).kill();
+    cluster.boot(world.host(troubled));
+  }
+
+  private List<Message> offerCapture() {
+    List<Message> answers = new ArrayList<>();
+    Post capture = new Posted(RULES).event("shop", "capture", "a").unnumbered();
+    cluster.port(world.host(troubled)).accept(capture, answers::add);
+    return answers;
   }
 
   private void turnAwayACaptureBehindACut(boolean hasLease) {

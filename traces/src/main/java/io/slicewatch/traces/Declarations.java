@@ -34,6 +34,9 @@ public final class Declarations {
   /** Whether types are in the member {@code event}, as in JSON that was written for Slicewatch. */
   final boolean isOwnLayout;
 
+  /** The time by which a line is read if it has none. */
+  final long untimedNs;
+
   final int reservedCount;
   final int[][] membersByType;
   final FieldType[][] fieldTypesByType;
@@ -54,7 +57,7 @@ public final class Declarations {
 
   /** Declares types with different spellings, which events then refer to by their index here. */
   public Declarations(List<EventDeclaration> types, TraceOptions options) {
-    this(options, types.stream().map(TypeReading::always).toList());
+    this(options, types.stream().map(TypeReading::always).toList(), TypeReading.NEWEST_NS);
   }
 
   /**
@@ -62,10 +65,16 @@ public final class Declarations {
    * and whose fields it has. Events refer to the types by their index here.
    */
   public static Declarations of(List<TypeReading> readings, TraceOptions options) {
-    return new Declarations(options, readings);
+    return new Declarations(options, readings, TypeReading.NEWEST_NS);
   }
 
-  private Declarations(TraceOptions options, List<TypeReading> readings) {
+  /** The same types, for input whose lines without a time are to be read as of this one. */
+  public Declarations untimedAt(long timeNs) {
+    return timeNs == untimedNs ? this : new Declarations(options, readings, timeNs);
+  }
+
+  private Declarations(TraceOptions options, List<TypeReading> readings, long untimedNs) {
+    this.untimedNs = untimedNs;
     List<EventDeclaration> types = readings.stream().map(TypeReading::type).toList();
     this.readings = readings;
     this.schemas = types.stream().map(EventDeclaration::schema).toList();

@@ -30,7 +30,7 @@ final class EventDecoder {
   /** The time by which the line's declaration is chosen: its own, or else {@link #untimedNs}. */
   long readAtNs = TypeReading.NEWEST_NS;
 
-  long untimedNs = TypeReading.NEWEST_NS;
+  long untimedNs;
 
   private final Declarations declared;
   private final Sources sources;
@@ -41,6 +41,7 @@ final class EventDecoder {
   EventDecoder(Declarations declared, Sources sources, Ignored ignored, boolean needsTime) {
     this.line = new Members(declared);
     this.declared = declared;
+    this.untimedNs = declared.untimedNs;
     this.sources = sources;
     this.ignored = ignored;
     this.times = new Times(declared.options());

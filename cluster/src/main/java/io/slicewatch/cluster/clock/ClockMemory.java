@@ -227,9 +227,4 @@ public final class ClockMemory {
         ? Optional.empty()
         : Optional.of(coarse);
   }
-
-  /** Throws if a newer release wrote this file. */
-  public static void checkFormat(byte[] file) {
-    StoredRecords.read(file, Saved.class);
-  }
 }

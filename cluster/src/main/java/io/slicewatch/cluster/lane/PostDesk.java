@@ -99,7 +99,8 @@ public final class PostDesk implements Actor {
 
   /**
    * Every post that reached the port before this monotonic time has been submitted. A desk that is
-   * never told so has no port, and gets each post as it arrives.
+   * never told so has no port, and gets each post as it arrives. If the port has lately turned
+   * posts away, it also tells the node's agent, since there may be no desk yet.
    *
    * @param holdsPost whether the port has a post without times that is yet to be submitted
    * @param lately the posts that the port has told to come back later, since its last sweep
@@ -209,7 +210,7 @@ public final class PostDesk implements Actor {
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
   private final Set<String> announced = new HashSet<>();
   private final Map<String, Long> announcedDelaysNs = new HashMap<>();
-  private final Map<Integer, KeptOut> unloggedByLane = new HashMap<>();
+  private final UnloggedPosts unlogged;
   private ClusterMap map;
   private long nextId;
   private long announcedSinceNs;
@@ -222,6 +223,7 @@ public final class PostDesk implements Actor {
     this.clock = services.clock();
     this.map = map;
     this.reach = new LaneReach(context, this::postLanes);
+    this.unlogged = new UnloggedPosts(context, clock, this::postLanes, this::oldestOpenNs);
     this.claims = new KeyClaims(context);
     this.leaseEndNs = context.monotonicNs();
     // A late answer to an earlier process must find no post.
@@ -234,7 +236,7 @@ public final class PostDesk implements Actor {
 
   @Override
   public void start() {
-    // It has nothing to do until it is spoken to.
+    unlogged.load(services.bootId());
   }
 
   @Override
@@ -247,7 +249,7 @@ public final class PostDesk implements Actor {
         reach.start();
         context.send(from, report((int) from.id()));
       }
-      case Logged logged -> unloggedByLane.remove((int) from.id(), logged.posts());
+      case Logged logged -> unlogged.logged((int) from.id(), logged.posts());
       case LaneReach.Probe answer -> reach.trust(answer.lane());
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
@@ -260,7 +262,7 @@ public final class PostDesk implements Actor {
     swept = newer;
     if (posts != null) {
       long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs());
-      keptOut(new KeptOut(earliestAt(posts.fromNs()) - clock.errorNs(), untilNs));
+      unlogged.add(new KeptOut(earliestAt(posts.fromNs()) - clock.errorNs(), untilNs));
     }
     if (posts != null || newer.holdsPost()) {
       renewLease();
@@ -278,11 +280,6 @@ public final class PostDesk implements Actor {
 
   private boolean hasLease() {
     return context.monotonicNs() - leaseEndNs < 0;
-  }
-
-  /** A client that waits may have to keep later events back, and those may be for any lane. */
-  private void keptOut(KeptOut posts) {
-    postLanes().forEach(lane -> unloggedByLane.merge(lane.id(), posts, KeptOut::and));
   }
 
   private void submit(Address caller, Submit submit) {
@@ -303,9 +300,10 @@ public final class PostDesk implements Actor {
       reach.start();
     }
     if (timedByArrival && before == null && reach.hasLost(lane)) {
-      keptOut(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
+      unlogged.add(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
       renewLease();
-      context.send(caller, reach.hasLostAll() ? new CutOff() : new Unanswered(lane));
+      Message refusal = reach.hasLostAll() ? new CutOff() : new Unanswered(lane);
+      unlogged.whenSaved(() -> context.send(caller, refusal));
       return;
     }
     Post post = submit.post();
@@ -430,17 +428,20 @@ public final class PostDesk implements Actor {
 
   private void resend(Open post) {
     if (context.monotonicNs() - post.submittedNs < PATIENCE.toNanos()) {
+      if (post.forward.post().arrival() != null) {
+        unlogged.overdue(post.earliestNs);
+      }
       send(post, Math.min(2 * post.pauseNs, 4 * FIRST_RESEND_NS));
       return;
     }
     open.remove(post.forward.id());
     turnAway(post);
-    context.send(post.caller, new Unanswered(post.lane));
+    unlogged.whenSaved(() -> context.send(post.caller, new Unanswered(post.lane)));
   }
 
   private void turnAway(@Nullable Open post) {
     if (post != null && post.forward.post().arrival() != null) {
-      keptOut(new KeptOut(post.earliestNs, clock.nowNs()));
+      unlogged.add(new KeptOut(post.earliestNs, clock.nowNs()));
     }
   }
 
@@ -476,7 +477,7 @@ public final class PostDesk implements Actor {
       turnAway(post);
     } else if (post.forward.post().arrival() != null
         && context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
-      keptOut(new KeptOut(post.earliestNs, clock.nowNs(), true));
+      unlogged.add(new KeptOut(post.earliestNs, clock.nowNs(), true));
     }
     Post.Taken taken = answer.taken();
     if (taken == null) {
@@ -525,16 +526,18 @@ public final class PostDesk implements Actor {
     return timeNs - clock.steppedSinceNs(monotonicNs) - clock.unconfirmedAtNs(monotonicNs);
   }
 
+  private long oldestOpenNs() {
+    return Stream.concat(open.values().stream(), rereading.values().stream())
+        .mapToLong(post -> post.earliestNs)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   private Report report(int lane) {
     long doneNs = swept == null ? clock.nowNs() : earliestAt(swept.untilNs());
     long errorNs = clock.errorNs();
-    doneNs -= errorNs;
-    doneNs =
-        Stream.concat(open.values().stream(), rereading.values().stream())
-            .mapToLong(post -> post.earliestNs)
-            .reduce(doneNs, Math::min);
+    doneNs = Math.min(doneNs - errorNs, oldestOpenNs());
     boolean takesPosts = postLanes().stream().anyMatch(each -> each.id() == lane);
     return new Report(
-        services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unloggedByLane.get(lane));
+        services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unlogged.of(lane));
   }
 }

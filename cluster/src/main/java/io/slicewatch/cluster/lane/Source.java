@@ -71,7 +71,10 @@ final class Source {
   /** If it followed another bridge, the promise that it must better to have got any further. */
   long inheritedPromiseNs = Long.MIN_VALUE;
 
-  /** When the first successor that has got no further was heard, as {@link #heardAtNs} counts. */
+  /**
+   * When the first successor that has got no further was heard, or the lane last held one back, as
+   * {@link #heardAtNs} counts.
+   */
   long inheritedAtNs;
 
   /**

@@ -183,6 +183,7 @@ final class Watch {
   /** The lane will not take a source's next events yet, which is no fault of the source. */
   void heldBack(Source source) {
     source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;
+    source.inheritedAtNs = listenedNs;
     heard(source);
   }
 

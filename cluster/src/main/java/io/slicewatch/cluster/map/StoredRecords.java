@@ -5,6 +5,7 @@ import io.slicewatch.engine.NewerFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,18 @@ public final class StoredRecords {
 
   /** The records of a file, up to the first that is torn or damaged. */
   public static <T extends Record> List<T> read(byte @Nullable [] file, Class<T> type) {
-    List<T> records = new ArrayList<>();
+    return bodies(file).stream()
+        .map(body -> Codec.decode(body.array(), body.position(), body.remaining(), type))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Throws if a newer release wrote this file. */
+  public static void checkFormat(byte[] file) {
+    bodies(file);
+  }
+
+  private static List<ByteBuffer> bodies(byte @Nullable [] file) {
+    List<ByteBuffer> records = new ArrayList<>();
     ByteBuffer rest = ByteBuffer.wrap(file == null ? new byte[0] : file);
     while (rest.remaining() > HEADER_BYTES) {
       int length = rest.getInt();
@@ -45,7 +57,7 @@ public final class StoredRecords {
       if (rest.get(start) < 1 || rest.get(start) > FORMAT) {
         throw new NewerFormatException("this data folder", rest.get(start));
       }
-      records.add(Codec.decode(rest.array(), start + 1, length - 1, type));
+      records.add(ByteBuffer.wrap(rest.array(), start + 1, length - 1));
       rest.position(start + length);
     }
     return records;

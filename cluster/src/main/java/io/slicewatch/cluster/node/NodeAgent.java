@@ -22,6 +22,8 @@ import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.lane.Directory;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.UnreadyPosts;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -78,6 +80,7 @@ public final class NodeAgent implements Actor {
   private final Supervisor supervisor;
   private final Rivalry rivalry;
   private final HealthCheck health;
+  private final UnreadyPosts unreadyPosts;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
@@ -113,6 +116,7 @@ public final class NodeAgent implements Actor {
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
     this.supervisor = new Supervisor(context, services);
+    this.unreadyPosts = new UnreadyPosts(context, bootId);
     this.rivalry = new Rivalry(context);
     this.health = new HealthCheck(context, services.diskBudget());
   }
@@ -167,6 +171,8 @@ public final class NodeAgent implements Actor {
         run(done.map());
         runNewestMap();
       }
+      case PostDesk.Swept swept when swept.ever() != null && map() == null ->
+          unreadyPosts.add(swept.ever());
       case CopyCheckpointed report -> takeCheckpoint(report);
       case ShardLoad load -> shardLoads.put(load.copy(), load);
       case LaneLoad load -> laneLoads.put(load.lane(), load);

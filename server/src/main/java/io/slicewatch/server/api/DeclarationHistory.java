@@ -106,6 +106,40 @@ final class DeclarationHistory {
         .toList();
   }
 
+  /**
+   * When a change last gave an event or a field another spelling, or a spelling to another event.
+   * It is {@link Long#MIN_VALUE} if none has.
+   */
+  long respeltNs() {
+    for (int i = stretches.size() - 1; i > 0; i--) {
+      if (respells(stretches.get(i - 1), stretches.get(i))) {
+        return stretches.get(i).fromNs;
+      }
+    }
+    return Long.MIN_VALUE;
+  }
+
+  private static boolean respells(Stretch before, Stretch after) {
+    Map<String, String> nameBySpelling = new HashMap<>();
+    before.declared.values().stream()
+        .filter(event -> before.listed.contains(event.name()))
+        .forEach(event -> nameBySpelling.put(event.spelling(), event.name()));
+    return after.declared.values().stream()
+        .filter(event -> after.listed.contains(event.name()))
+        .anyMatch(event ->
+            !nameBySpelling.getOrDefault(event.spelling(), event.name()).equals(event.name())
+                || respells(before.declared.getOrDefault(event.name(), event), event));
+  }
+
+  private static boolean respells(EventDeclaration before, EventDeclaration after) {
+    List<EventSchema.Field> fields = after.schema().fields();
+    return !before.spelling().equals(after.spelling())
+        || IntStream.range(0, fields.size()).anyMatch(field -> {
+          int was = before.schema().indexOf(fields.get(field).name());
+          return was >= 0 && !before.spelling(was).equals(after.spelling(field));
+        });
+  }
+
   private void findStretches(long pendingNs, boolean isRecent) {
     List<AppliedRules> history = program.history();
     SequencedMap<String, EventDeclaration> declared = new LinkedHashMap<>();

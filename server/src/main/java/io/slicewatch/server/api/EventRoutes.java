@@ -2,6 +2,7 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -110,7 +111,7 @@ final class EventRoutes {
       options = PostOptions.of(call);
       call.requireWhole();
       BodyLimit.POST.check(call.body(), cluster.map());
-      events = read(call.body(), options, rules);
+      events = read(call, options, rules);
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
       if (!body.linesBySource().isEmpty()) {
@@ -136,8 +137,16 @@ final class EventRoutes {
         numbered ? options.sequence() + events.size() : null);
   }
 
-  private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
-    PostedEvents events = new PostedEvents(body, rules.posted, options);
+  /** The time by which a post's lines are read if they have none. */
+  private long untimedNs(Call call, PostOptions options, Readings rules) {
+    long nowNs = requireNonNull(cluster.readyView().services()).clock().nowNs();
+    long waitedNs = options.onArrival() ? 0 : System.nanoTime() - call.arrival().readNs();
+    return rules.untimedNs(nowNs - waitedNs);
+  }
+
+  private PostedEvents read(Call call, PostOptions options, Readings rules) {
+    Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
+    PostedEvents events = new PostedEvents(call.body(), declared, options);
     if (options.ownTimes() != null || options.types() != null) {
       declareTypes(events, options.types(), rules);
     }
@@ -145,7 +154,8 @@ final class EventRoutes {
   }
 
   private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
-    RefusedBody body = new RefusedBody(rules.posted, options.source());
+    Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
+    RefusedBody body = new RefusedBody(declared, options.source());
     List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
     return call.hasBody()
@@ -163,6 +173,7 @@ final class EventRoutes {
       Call call, PostOptions options, Readings rules) {
     return rules.outspelt.stream()
         .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
+        .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
         .map(declared -> new RefusedBody(declared, options.source()).read(call.body()))
         .filter(body -> !body.linesBySource().isEmpty())
         .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
@@ -283,17 +294,31 @@ final class EventRoutes {
     }
   }
 
-  /** The readings for the newest change that the node knows, once that is at least this one. */
+  /**
+   * The readings for the newest change that the node knows, once that is at least this one, and any
+   * new spellings have taken effect.
+   */
   private Readings readings(int leastChange) {
     long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
-    Reply.NodeView view = cluster.readyView();
-    while (requireNonNull(view.map()).changes().getLast().number() < leastChange) {
-      if (System.nanoTime() - giveUpNs > 0) {
-        throw HttpFailure.unavailable("this node has not heard of the newest change of rules");
+    while (true) {
+      Reply.NodeView view = cluster.readyView();
+      ClusterClock clock = requireNonNull(view.services()).clock();
+      Readings newest = newestReadings(view);
+      boolean isBehind = newest.change() < leastChange;
+      // The lane's clock may be wrong by as much as this one, the other way.
+      if (!isBehind && !newest.areAboutToChange(clock.nowNs() - 2 * clock.errorNs())) {
+        return newest;
+      } else if (System.nanoTime() - giveUpNs > 0) {
+        throw HttpFailure.unavailable(
+            isBehind
+                ? "this node has not heard of the newest change of rules"
+                : "a change of how events are spelt has yet to take effect; see 'slicewatch status'");
       }
       LockSupport.parkNanos(CHANGE_CHECK_NS);
-      view = cluster.readyView();
     }
+  }
+
+  private Readings newestReadings(Reply.NodeView view) {
     ClusterMap map = requireNonNull(view.map());
     NodeServices services = requireNonNull(view.services());
     Change change = map.changes().getLast();

@@ -38,6 +38,9 @@ final class Readings {
   private final Change change;
   private final boolean isRecent;
 
+  /** When spellings last changed, which may be {@link Change#UNDECIDED}. */
+  private final long respeltNs;
+
   /** The program is that of the change, which is the newest that the node knows. */
   Readings(Program program, Change change, long nowNs) {
     this.program = program;
@@ -46,6 +49,8 @@ final class Readings {
     long pendingNs = change.effectiveNs() == Change.UNDECIDED ? nowNs : change.effectiveNs();
     DeclarationHistory history =
         new DeclarationHistory(program, pendingNs, isRecent, UnaryOperator.identity());
+    boolean isGuess = change.effectiveNs() == Change.UNDECIDED && history.respeltNs() >= pendingNs;
+    respeltNs = isGuess ? Change.UNDECIDED : history.respeltNs();
     spelt = history.readings();
     outspelt = history.outspelt();
     plain =
@@ -64,8 +69,22 @@ final class Readings {
 
   boolean holdFor(Program newest, Change last, long nowNs) {
     return program.equals(newest)
+        && change.number() == last.number()
         && change.effectiveNs() == last.effectiveNs()
         && isRecent == isRecent(last, nowNs);
+  }
+
+  /**
+   * Whether spellings are about to change. Nothing may be read until they have, since nobody can
+   * tell yet on which side of the change an event will fall.
+   */
+  boolean areAboutToChange(long earliestNowNs) {
+    return earliestNowNs < respeltNs;
+  }
+
+  /** The time by which to read the lines without one, in a post that arrived at this time. */
+  long untimedNs(long arrivalNs) {
+    return arrivalNs < respeltNs ? arrivalNs : TypeReading.NEWEST_NS;
   }
 
   int change() {

@@ -60,6 +60,9 @@ public final class Port {
         if (next.post.parts().getFirst().ownTimes() == null) {
           turnedAway = new KeptOut(next.arrivedNs - 1, host.monotonicNs()).and(turnedAway);
         }
+        context.send(
+            Address.agent(host.id()),
+            new PostDesk.Swept(next.arrivedNs - 1, false, turnedAway, turnedAway));
         next.listener.accept(new Unavailable());
       } else {
         operator.ask(

@@ -123,6 +123,31 @@ class PostedBridgesTest {
   }
 
   @Test
+  void backpressureIsNoSilenceForTheNextStartToInherit() {
+    long stuckNs = rig.nowNs();
+    first.promise(stuckNs);
+    first.pause();
+    second.promise(stuckNs);
+    rig.freeBytes = 0;
+    rig.run(2000);
+    for (int ms = 0; ms < 40_000; ms += 200) {
+      second.sequence = 0;
+      second.ship("kept out", stuckNs + 1 + 50 * MS, Bridge.times(stuckNs, false));
+    }
+    assertThat(rig.answers()).last().isInstanceOf(Post.Busy.class);
+    rig.freeBytes = Long.MAX_VALUE;
+    second.sequence = 0;
+    second.pause();
+    Bridge third = new Bridge(3);
+    third.promise(stuckNs);
+    rig.run(3000);
+    third.ship("backlog", stuckNs + 1000 * MS);
+    third.keepUp(3000, 0);
+
+    assertThat(rig.transcript).containsExactly("backlog");
+  }
+
+  @Test
   void aPausedBridgeCanBeRetired() {
     first.promise(rig.nowNs());
     first.pause();

@@ -1,0 +1,72 @@
+package io.slicewatch.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.traces.Events;
+import io.slicewatch.traces.TraceReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How JSON is read while a change of its declarations is pending. */
+class ReadingsTest {
+  private static final long NOW_NS = 1_000_000_000_000L;
+  private static final String BEFORE = "event paid from \"Old\"(id: key)";
+  private static final String RESPELT = "event paid from \"New\"(id: key)";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RESPELT,
+        "event paid from \"Old\"(id: key from \"order\")",
+        "event settled from \"Old\"(id: key)"
+      })
+  void nothingIsReadUntilNewSpellingsHaveTakenEffect(String after) {
+    assertThat(pending(after, Change.UNDECIDED).areAboutToChange(2 * NOW_NS)).isTrue();
+    assertThat(pending(after, NOW_NS + 5).areAboutToChange(NOW_NS + 4)).isTrue();
+    assertThat(pending(after, NOW_NS + 5).areAboutToChange(NOW_NS + 5)).isFalse();
+  }
+
+  @Test
+  void otherChangesDelayNothing() {
+    String after = "event paid from \"Old\"(n: int, id: key) event shipped from \"S\"(id: key)";
+
+    assertThat(pending(after, Change.UNDECIDED).areAboutToChange(NOW_NS - 1)).isFalse();
+  }
+
+  @Test
+  void aLineWithoutATimeIsReadByTheSpellingsOfItsArrival() {
+    Readings rules = pending(RESPELT, NOW_NS);
+
+    assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
+    assertThat(reads(rules, "New", NOW_NS - 1)).isFalse();
+    assertThat(reads(rules, "Old", NOW_NS)).isFalse();
+    assertThat(reads(rules, "New", NOW_NS)).isTrue();
+  }
+
+  private static boolean reads(Readings rules, String spelling, long arrivalNs) {
+    byte[] line = "{\"event\":\"%s\",\"id\":\"a\"}".formatted(spelling).getBytes(UTF_8);
+    var declared = rules.posted.untimedAt(rules.untimedNs(arrivalNs));
+    return TraceReader.decodeJson(line, declared, new Sources()).type(0) != Events.UNDECLARED;
+  }
+
+  private static Readings pending(String after, long effectiveNs) {
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(BEFORE)),
+                new AppliedRules(RuleSet.compile(after), AppliedRules.PENDING, Set.of())),
+            0);
+    return new Readings(
+        program, new Change(1, Map.of(), false, effectiveNs, Set.of(), false), NOW_NS);
+  }
+}
