@@ -46,5 +46,5 @@ Receipts are as they were, so no retry can count twice or be refused for this. T
 
 **Cost.** One more round trip for each keyed post, and a scan of up to 1 MiB in the key's lane. Up to 1.5 MiB in each lane's head and state. Two sources that chose the same keys now get 422.
 
-**Left.** The answer is still 200 if the key's lane was silent or applied backpressure at either use, or failed over within about 0.1 s of the first. Both bodies are then applied once, so nothing is lost or doubled.
+**Left.** The answer is still 200 if the key's lane was silent or applied backpressure at either use, or failed over within about 0.1 s of the first. Both bodies are then applied once, so nothing is lost or doubled: each source has its own receipt, a retry finds that whatever the claim says, and no change of rules alters a body's first source.
 A node that cannot reach that lane cannot know, and refusing instead would let one lane's fault refuse every source's posts. `KeyClaimsTest.aKeyIsGoodForOneBodyEvenWhileItsLaneIsSilent` is expected to fail.

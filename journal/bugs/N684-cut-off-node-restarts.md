@@ -11,7 +11,7 @@ State: fixed
 | Option | |
 |---|---|
 | Start the gap at the node's last word, if its next process turns posts away | Not built. Any node may turn one away while it starts, so one that had been down for days would withdraw days of true violations |
-| Sync only the start of the stretch | Not built. The next process would have to end it at its own start, with the same cost after a long absence or from a restored disk |
+| Sync only the start of the stretch | Not built. The next process would have to end it at its own start, so a long absence or a restored disk would be one long gap |
 | Sync the start, and an end that lies 4 s ahead | Built. Lasting trouble costs one sync in 4 s, and an old file can only repeat an old gap |
 
 **Fix.** The desk writes the stretch to `state/kept-out` before it answers that a lane is silent (`UnloggedPosts`). It also does so once a post has waited 0.3 s for its lane, since the process may end before any answer.
@@ -21,7 +21,7 @@ A node that restarts behind a cut never becomes ready, so it has no desk and no 
 
 **Tests.** In `PostLeasesTest`: `soDoesANodeWithoutALeaseThatRestartedWhileItWasCutOff`, `orOneThatLostPowerJustAfterItsAnswerOrBeforeIt`, `orOneThatTurnedThePostAwayInAProcessThatWasNeverReady` and `aStretchThatTheLanesHaveLoggedIsNotToldAgainAfterARestart`.
 
-**Cost.** A 503 from the desk may wait for one sync. After a restart the gap may be up to 4 s longer.
+**Cost.** A 503 from the desk may wait for one sync. After a restart the gap may be up to 4 s longer. A first test expected a violation from the node's absence to stand, since it lies outside the gap. It does not: any gap that is announced late withdraws the later violations whose keys could have been in use in it.
 
 **Left.** A node without a lease can still forget a post if it ends within 0.3 s of the post's arrival, or within one sync and 40 ms of a 429 or of a 503 that the port gave by itself. That client counts as having reached no node.
 If the wall clock is set between a process that was never ready and the next, the gap is misplaced by as much.

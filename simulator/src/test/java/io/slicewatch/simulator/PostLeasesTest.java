@@ -110,7 +110,7 @@ class PostLeasesTest extends ClusterScenario {
     assertOnlyAPlantedViolationStands();
   }
 
-  /** The node's long absence is no gap, so a violation of that time stands. */
+  /** The node's long absence is no part of the gap. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void orOneThatLostPowerJustAfterItsAnswerOrBeforeIt(boolean hasAnswered) {
@@ -125,13 +125,18 @@ class PostLeasesTest extends ClusterScenario {
       run(1000);
     }
     world.host(troubled).losePower();
-    plant();
-    assertThat(standing()).containsExactly("a", "planted");
+    long absentNs = world.trueTimeNs() + Duration.ofSeconds(30).toNanos();
+    run(60_000);
+    assertThat(standing()).containsExactly("a");
     cluster.boot(world.host(troubled));
     world.network().healAll();
-    run(20_000);
 
-    assertThat(standing()).as("%s", subscriber.verdicts()).containsExactly("planted");
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.verdicts())
+        .flatMap(Verdict::gaps)
+        .filteredOn(gap -> gap.fromNs() < absentNs)
+        .isNotEmpty()
+        .allMatch(gap -> gap.untilNs() < absentNs);
   }
 
   @Test

@@ -26,6 +26,8 @@ public final class UnloggedPosts {
 
   static final long AHEAD_NS = Duration.ofSeconds(4).toNanos();
 
+  private static final long CHECK_EVERY_NS = Duration.ofMillis(500).toNanos();
+
   private final Context context;
   private final ClusterClock clock;
   private final Supplier<List<LogChain>> lanes;
@@ -33,6 +35,7 @@ public final class UnloggedPosts {
   private final Map<Integer, KeptOut> byLane = new HashMap<>();
   private final List<Runnable> afterSync = new ArrayList<>();
   private @Nullable KeptOut saved;
+  private long lastOverdueNs;
 
   /** The operations on the file that are under way, beginning with its reading. */
   private int unfinished = 1;
@@ -85,6 +88,7 @@ public final class UnloggedPosts {
 
   /** A post that arrived at this time is overdue, and would be turned away by a restart. */
   void overdue(long arrivalNs) {
+    lastOverdueNs = Math.max(lastOverdueNs, arrivalNs);
     save(new KeptOut(arrivalNs, clock.nowNs()));
   }
 
@@ -114,16 +118,16 @@ public final class UnloggedPosts {
     saved = new KeptOut(Math.min(all.fromNs(), oldestOpenNs.getAsLong()), all.untilNs() + AHEAD_NS);
     write(StoredRecords.frame(saved));
     if (before == null) {
-      context.schedule(AHEAD_NS, this::clearOnceLogged);
+      context.schedule(CHECK_EVERY_NS, this::clearOnceLogged);
     }
   }
 
   private void clearOnceLogged() {
-    if (saved != null && saved.untilNs() + AHEAD_NS < clock.nowNs() && byLane.isEmpty()) {
+    if (byLane.isEmpty() && oldestOpenNs.getAsLong() > lastOverdueNs) {
       saved = null;
       write(new byte[0]);
     } else {
-      context.schedule(AHEAD_NS, this::clearOnceLogged);
+      context.schedule(CHECK_EVERY_NS, this::clearOnceLogged);
     }
   }
 

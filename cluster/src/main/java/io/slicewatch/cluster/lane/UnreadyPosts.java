@@ -52,10 +52,10 @@ public final class UnreadyPosts {
       Context context, ClusterClock clock, long bootId, BiConsumer<KeptOut, Runnable> taker) {
     context.disk().readAll(PATH, bytes -> {
       KeptOut posts = ofOthers(bytes, bootId);
-      Runnable empty = () -> context.disk().delete(PATH);
+      Runnable empty = () -> context.disk().replace(PATH, new byte[0], () -> {});
       if (posts != null) {
         taker.accept(posts.shifted(clock.nowNs() - context.wallNs()), empty);
-      } else if (bytes != null) {
+      } else if (bytes != null && bytes.length > 0) {
         empty.run();
       }
     });
