@@ -142,12 +142,14 @@ public final class Node {
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
-        new Arrivals(port.greetings(), swept -> {
-          runtime.tell(PostDesk.address(self.id()), swept);
-          if (swept.lately() != null) {
-            runtime.tell(Address.agent(self.id()), swept);
-          }
-        });
+        new Arrivals(
+            port.greetings(),
+            swept -> {
+              runtime.tell(PostDesk.address(self.id()), swept);
+              if (swept.lately() != null) {
+                runtime.tell(Address.agent(self.id()), swept);
+              }
+            });
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),

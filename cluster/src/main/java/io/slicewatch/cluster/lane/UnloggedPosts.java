@@ -56,17 +56,25 @@ public final class UnloggedPosts {
 
   /** Takes over what earlier processes of this node left. */
   void load(long bootId) {
-    context.disk().readAll(PATH, bytes -> {
-      StoredRecords.read(bytes, KeptOut.class).forEach(this::inherit);
-      isLoaded = true;
-      byLane.values().stream().reduce(KeptOut::and).ifPresent(this::save);
-      finished();
-      UnreadyPosts.collect(context, clock, bootId, (posts, taken) -> {
-        inherit(posts);
-        save(posts);
-        whenSaved(taken);
-      });
-    });
+    context
+        .disk()
+        .readAll(
+            PATH,
+            bytes -> {
+              StoredRecords.read(bytes, KeptOut.class).forEach(this::inherit);
+              isLoaded = true;
+              byLane.values().stream().reduce(KeptOut::and).ifPresent(this::save);
+              finished();
+              UnreadyPosts.collect(
+                  context,
+                  clock,
+                  bootId,
+                  (posts, taken) -> {
+                    inherit(posts);
+                    save(posts);
+                    whenSaved(taken);
+                  });
+            });
   }
 
   private void inherit(KeptOut posts) {

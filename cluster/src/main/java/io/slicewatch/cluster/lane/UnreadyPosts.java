@@ -38,10 +38,14 @@ public final class UnreadyPosts {
     }
     saved = new KeptOut(posts.fromNs(), posts.untilNs() + UnloggedPosts.AHEAD_NS).and(saved);
     KeptOut own = saved.shifted(context.wallNs() - context.monotonicNs());
-    context.disk().readAll(PATH, bytes -> {
-      Saved next = new Saved(bootId, own, ofOthers(bytes, bootId));
-      context.disk().replace(PATH, StoredRecords.frame(next), () -> {});
-    });
+    context
+        .disk()
+        .readAll(
+            PATH,
+            bytes -> {
+              Saved next = new Saved(bootId, own, ofOthers(bytes, bootId));
+              context.disk().replace(PATH, StoredRecords.frame(next), () -> {});
+            });
   }
 
   /**
@@ -50,15 +54,19 @@ public final class UnreadyPosts {
    */
   static void collect(
       Context context, ClusterClock clock, long bootId, BiConsumer<KeptOut, Runnable> taker) {
-    context.disk().readAll(PATH, bytes -> {
-      KeptOut posts = ofOthers(bytes, bootId);
-      Runnable empty = () -> context.disk().replace(PATH, new byte[0], () -> {});
-      if (posts != null) {
-        taker.accept(posts.shifted(clock.nowNs() - context.wallNs()), empty);
-      } else if (bytes != null && bytes.length > 0) {
-        empty.run();
-      }
-    });
+    context
+        .disk()
+        .readAll(
+            PATH,
+            bytes -> {
+              KeptOut posts = ofOthers(bytes, bootId);
+              Runnable empty = () -> context.disk().replace(PATH, new byte[0], () -> {});
+              if (posts != null) {
+                taker.accept(posts.shifted(clock.nowNs() - context.wallNs()), empty);
+              } else if (bytes != null && bytes.length > 0) {
+                empty.run();
+              }
+            });
   }
 
   private static @Nullable KeptOut ofOthers(byte @Nullable [] file, long bootId) {

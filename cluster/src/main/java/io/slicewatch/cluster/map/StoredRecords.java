@@ -4,6 +4,7 @@ import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.NewerFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -33,7 +34,7 @@ public final class StoredRecords {
   /** The records of a file, up to the first that is torn or damaged. */
   public static <T extends Record> List<T> read(byte @Nullable [] file, Class<T> type) {
     return bodies(file).stream()
-        .map(body -> Codec.decode(body.array(), body.position(), body.remaining(), type))
+        .map(body -> Codec.decode(body, 0, body.length, type))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
@@ -42,8 +43,8 @@ public final class StoredRecords {
     bodies(file);
   }
 
-  private static List<ByteBuffer> bodies(byte @Nullable [] file) {
-    List<ByteBuffer> records = new ArrayList<>();
+  private static List<byte[]> bodies(byte @Nullable [] file) {
+    List<byte[]> records = new ArrayList<>();
     ByteBuffer rest = ByteBuffer.wrap(file == null ? new byte[0] : file);
     while (rest.remaining() > HEADER_BYTES) {
       int length = rest.getInt();
@@ -57,7 +58,7 @@ public final class StoredRecords {
       if (rest.get(start) < 1 || rest.get(start) > FORMAT) {
         throw new NewerFormatException("this data folder", rest.get(start));
       }
-      records.add(ByteBuffer.wrap(rest.array(), start + 1, length - 1));
+      records.add(Arrays.copyOfRange(rest.array(), start + 1, start + length));
       rest.position(start + length);
     }
     return records;

@@ -134,10 +134,11 @@ final class DeclarationHistory {
   private static boolean respells(EventDeclaration before, EventDeclaration after) {
     List<EventSchema.Field> fields = after.schema().fields();
     return !before.spelling().equals(after.spelling())
-        || IntStream.range(0, fields.size()).anyMatch(field -> {
-          int was = before.schema().indexOf(fields.get(field).name());
-          return was >= 0 && !before.spelling(was).equals(after.spelling(field));
-        });
+        || IntStream.range(0, fields.size())
+            .anyMatch(field -> {
+              int was = before.schema().indexOf(fields.get(field).name());
+              return was >= 0 && !before.spelling(was).equals(after.spelling(field));
+            });
   }
 
   private void findStretches(long pendingNs, boolean isRecent) {
