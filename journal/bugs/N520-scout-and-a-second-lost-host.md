@@ -10,4 +10,4 @@ the engine calls the same step a suspect.
 
 **Cause.** Not traced. It looks like [V23](V23-violation-or-suspect-by-chance.md), where the engine knows less of an instance's past than the scout, but has none of that bug's conditions.
 
-**Test.** `SeedsTest.theScoutAgreesWithTheEngineWhenASecondHostIsLost`.
+**Test.** That seed is in `seeds.csv`, with the faults of the search.

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.sender.RefusedTimes;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.emitter.sender.Totals;
@@ -25,6 +26,7 @@ final class Recorder {
   private final Session session;
   private final SourceClock clock;
   private final Ring ring;
+  private final @Nullable RefusedTimes refusedTimes;
   private final TypeIndex types;
   private final int maxEventBytes;
   private final boolean ownTimes;
@@ -41,6 +43,7 @@ final class Recorder {
     this.session = session;
     this.clock = session.clock();
     this.ring = session.ring();
+    this.refusedTimes = session.refusedTimes();
     this.maxEventBytes = maxEventBytes;
     this.ownTimes = ownTimes;
     this.strays = strays;
@@ -106,6 +109,9 @@ final class Recorder {
       }
       return EmitStatus.UNDECLARED;
     }
+    if (refusedTimes != null) {
+      refusedTimes.write();
+    }
     FieldValues values = event.values;
     long moment = clock.moment();
     if (ownTimes == (event.ownNs == SourceClock.NONE)) {
@@ -115,6 +121,9 @@ final class Recorder {
     }
     long stamp = clock.stamp(moment, event.ownNs, event.tag);
     if (stamp == SourceClock.FUTURE) {
+      if (refusedTimes != null) {
+        refusedTimes.add(Math.max(event.ownNs, event.tag));
+      }
       return dropUntimed(event, index, moment, DropReason.FUTURE);
     }
     long origin = clock.origin(stamp, moment, event.ownNs, event.tag);

@@ -323,8 +323,8 @@ class TimeTest {
     long ownNs = host.trueTimeNs();
     emitter.promise(ownNs - 200 * MS);
     hold(emitter, "a").at(ownNs).after(ownNs + 5000 * MS).emit();
-    assertThat(times()).containsExactly(ownNs);
-    assertThat(host.lane.only().texts()).singleElement().asString().endsWith("FUTURE a");
+    assertThat(times()).hasSize(isConnected ? 2 : 1).endsWith(ownNs);
+    assertThat(host.lane.only().texts()).last().asString().endsWith("FUTURE a");
   }
 
   @Test

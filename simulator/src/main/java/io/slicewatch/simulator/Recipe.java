@@ -1,22 +1,33 @@
 package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.invariants.Invariant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that decides a run.
  *
  * @param faults those that it may draw from
  * @param nodes the cluster's size, or 0 to let the seed choose a small one
+ * @param excused an invariant whose breach does not stop the run, or null
  */
-public record Recipe(long seed, Set<Fault> faults, int nodes) {
+public record Recipe(long seed, Set<Fault> faults, int nodes, @Nullable Invariant excused) {
+  public Recipe(long seed, Set<Fault> faults, int nodes) {
+    this(seed, faults, nodes, null);
+  }
+
   /** The command that replays the run. */
   public String command() {
-    return "simulator/run --seed " + seed + faultOption() + (nodes == 0 ? "" : " --nodes " + nodes);
+    return "simulator/run --seed "
+        + seed
+        + faultOption()
+        + (nodes == 0 ? "" : " --nodes " + nodes)
+        + (excused == null ? "" : " --excuse " + excused);
   }
 
   private String faultOption() {

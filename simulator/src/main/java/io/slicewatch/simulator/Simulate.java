@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.oracle.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--nodes", description = "The size of each cluster. Default: 2 to 6, by seed.")
   private int nodes;
 
+  @Option(names = "--excuse", description = "Go on with the other checks if this invariant breaks.")
+  private @Nullable Invariant excused;
+
   @Option(names = "--no-faults", description = "Strike nothing.")
   private boolean noFaults;
 
@@ -78,7 +82,7 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new Replay(new Recipe(seed, allowed, nodes), shown).run().passed() ? 0 : 1;
+      return new Replay(new Recipe(seed, allowed, nodes, excused), shown).run().passed() ? 0 : 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);
@@ -88,7 +92,7 @@ public final class Simulate implements Callable<Integer> {
           for (long one = next.getAndIncrement();
               one < from + count && failures.get() < maxFailures;
               one = next.getAndIncrement()) {
-            Outcome outcome = runTimed(new Recipe(one, allowed, nodes));
+            Outcome outcome = runTimed(new Recipe(one, allowed, nodes, excused));
             outcomes.add(outcome);
             if (!outcome.passed()) {
               failures.incrementAndGet();

@@ -12,6 +12,7 @@ import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.Nemesis;
 import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
+import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.invariants.Recovery;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
@@ -129,12 +130,17 @@ public final class Simulation {
     return greatestLag;
   }
 
-  /** Runs the seed to its end. Call it once. */
+  /**
+   * Runs the seed to its end. Call it once. The outcome names the excused invariant only if no
+   * other was broken.
+   */
   public Outcome run() {
+    Excuse excuse = new Excuse(recipe.excused());
     try {
-      strike();
-      recover();
-      return outcome(null, "");
+      excuse.during(this::strike);
+      excuse.during(this::recover);
+      String breach = excuse.firstBreach();
+      return breach == null ? outcome(null, "") : outcome(recipe.excused(), breach);
     } catch (Invariant.Broken broken) {
       return outcome(broken.invariant(), String.valueOf(broken.getMessage()));
     } catch (RuntimeException | AssertionError | VirtualMachineError crash) {
@@ -230,6 +236,7 @@ public final class Simulation {
                 .distinct()
                 .collect(Collectors.joining("\n    "));
         invariant.require(false, () -> all);
+        return;
       }
       nemesis.actAsOperator();
       world.runFor(LOOK_EVERY);

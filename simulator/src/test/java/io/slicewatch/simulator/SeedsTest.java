@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
-import io.slicewatch.testing.KnownBug;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -37,45 +35,17 @@ class SeedsTest {
   void survivesItsFaults(long seed, String without, ArgumentsAccessor row) {
     Set<Fault> faults = EnumSet.allOf(Fault.class);
     faults.removeIf(fault -> List.of(without.split(" ", -1)).contains(fault.name()));
-    Outcome outcome = run(seed, faults);
-    String bug = knownBug(outcome.broken(), row);
-    if (bug != null) {
-      abort("known bug " + bug + ": " + outcome.report());
+    Invariant excused = row.size() > 2 ? row.get(2, Invariant.class) : null;
+    Outcome outcome = new Simulation(new Recipe(seed, faults, 0, excused), _ -> {}).run();
+    if (excused != null && outcome.broken() == excused) {
+      abort("known bug " + row.getString(3) + ": " + outcome.report());
     }
-    assertThat(outcome.passed()).as(outcome::report).isTrue();
-  }
-
-  @Test
-  @KnownBug(value = "N520", always = false)
-  void theScoutAgreesWithTheEngineWhenASecondHostIsLost() {
-    Set<Fault> faults =
-        EnumSet.of(
-            Fault.MOVE_LOG,
-            Fault.ADD_LANE,
-            Fault.MOVE_SOURCES,
-            Fault.SOURCE_RESTART,
-            Fault.SOURCE_CRASH,
-            Fault.SOURCE_STRAGGLES,
-            Fault.SOURCE_CUT_OFF,
-            Fault.SOURCE_HOST_LOSS,
-            Fault.SOURCE_OVERFLOW,
-            Fault.SOURCE_VANISHES,
-            Fault.DISMISSAL);
-    Outcome outcome = run(520_205, faults);
     assertThat(outcome.passed()).as(outcome::report).isTrue();
   }
 
   @Test
   void aSeedRunsTheSameEveryTime() {
     assertThat(run(7, ALL)).isEqualTo(run(7, ALL));
-  }
-
-  private static @Nullable String knownBug(@Nullable Invariant broken, ArgumentsAccessor row) {
-    if (broken == null) {
-      return null;
-    }
-    boolean isListed = row.size() > 2 && broken == row.get(2, Invariant.class);
-    return isListed ? row.getString(3) : null;
   }
 
   private static Outcome run(long seed, Set<Fault> faults) {

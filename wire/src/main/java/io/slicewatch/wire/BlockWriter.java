@@ -113,6 +113,14 @@ public final class BlockWriter {
     return Varints.write(events, target, offset);
   }
 
+  /**
+   * Writes a whole record for a time or tag that the source refused as too far ahead. It is a
+   * stretch of any type with the reason future, and has that time in place of its events.
+   */
+  public int refusedTime(byte[] target, int offset, long timeNs, long refusedNs) {
+    return unknown(target, offset, -1, timeNs, timeNs, refusedNs, DropReason.FUTURE);
+  }
+
   private int head(byte[] target, int offset, int index, int kind, long timeNs) {
     if (boundChanged || (liftNs | tagNs) != 0) {
       offset = timing(target, offset, timeNs);

@@ -190,6 +190,12 @@ public final class EventCursor {
     return timeNs;
   }
 
+  /** Returns the time of a {@link BlockWriter#refusedTime}, or 0 for any other record. */
+  public long refusedNs() {
+    boolean isOne = kind == BlockWriter.UNKNOWN && schemaIndex < 0 && reason() == DropReason.FUTURE;
+    return isOne ? eventCount : 0;
+  }
+
   /** Returns the end of a stretch, which is part of it, or an event's time. */
   public long untilNs() {
     return untilNs;

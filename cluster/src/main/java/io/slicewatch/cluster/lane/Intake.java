@@ -161,7 +161,11 @@ final class Intake {
       }
       if (cursor.kind() == EventCursor.Kind.UNKNOWN) {
         logRun(source, frame);
-        takeStretch(source, wildNs);
+        if (cursor.refusedNs() > 0) {
+          takeRefusedTime(source, aheadNs);
+        } else {
+          takeStretch(source, wildNs);
+        }
         continue;
       }
       int schema = cursor.schemaIndex();
@@ -434,6 +438,17 @@ final class Intake {
     if (reason != Gap.Reason.OVERFLOW
         || !gaps.takeIfMassLoss(source, types, cursor.eventCount(), fromNs, untilNs, reason)) {
       gaps.stretch(source, types, fromNs, untilNs, reason);
+    }
+    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
+  }
+
+  /**
+   * A source has refused a time or tag as too far ahead. If that may have been wrong, its next events lack a lift, so their order is in doubt.
+   */
+  private void takeRefusedTime(Source source, long aheadNs) {
+    if (cursor.refusedNs() <= aheadNs) {
+      long fromNs = Math.max(earliestNs(), source.promiseNs + 1);
+      stretch(source, source.declarations.names, fromNs, aheadNs + 1, Gap.Reason.CLOCK);
     }
     draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
   }

@@ -32,6 +32,7 @@ final class Outbox {
   private final Sealer sealer;
   private final @Nullable Ring ring;
   private final @Nullable Respite respite;
+  private final @Nullable RefusedTimes refusedTimes;
   private final RingReader reader;
   private final RingReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
@@ -48,8 +49,14 @@ final class Outbox {
     this.sealer = new Sealer(spool, clock, time, ring == null);
     this.ring = ring;
     this.respite = ring == null || spool.source().ownTimes() ? null : new Respite(ring, clock);
+    this.refusedTimes =
+        ring != null && spool.source().ownTimes() ? new RefusedTimes(ring, clock) : null;
     this.reader = new RingReader(spool, ring == null);
     this.next = reader.cursor();
+  }
+
+  @Nullable RefusedTimes refusedTimes() {
+    return refusedTimes;
   }
 
   /** Returns the sequence number of the next record to send. */
@@ -171,9 +178,11 @@ final class Outbox {
     if (kind == Records.BLIND) {
       return block.unknown(
           target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);
+    } else if (RefusedTimes.isRecordOfOne(next)) {
+      return block.refusedTime(target, at, timeNs, next.causeNs());
     } else if (kind == Records.KEYLESS) {
       return block.unknown(
-          target, at, type, timeNs, timeNs, Sealer.isJump(next) ? 0 : 1, next.reason());
+          target, at, type, timeNs, timeNs, isOfOneEvent(next) ? 1 : 0, next.reason());
     } else if (kind == Records.LOST) {
       return next.copyBody(target, block.lost(target, at, type, timeNs, next.reason()));
     } else if (next.isFuture()) {
@@ -182,6 +191,11 @@ final class Outbox {
       return next.copyBody(target, block.tracedEvent(target, at, type, timeNs));
     }
     return next.copyBody(target, block.event(target, at, type, timeNs));
+  }
+
+  /** Blind stretches, jumps and refused times are of no one type. */
+  private static boolean isOfOneEvent(RingReader.Cursor record) {
+    return record.schemaIndex() >= 0;
   }
 
   private int copyKeys(byte[] target, int to) {
@@ -281,7 +295,7 @@ final class Outbox {
       }
       if (record.kind() <= Records.TRACED && !record.isFuture()) {
         acknowledgedEvents++;
-      } else if (record.kind() != Records.BLIND && !Sealer.isJump(record)) {
+      } else if (isOfOneEvent(record)) {
         acknowledgedDrops++;
       }
       beganNs = record.beganNs();
@@ -296,6 +310,9 @@ final class Outbox {
     }
     if (ring != null) {
       ring.endBlindStretch();
+    }
+    if (refusedTimes != null) {
+      refusedTimes.write();
     }
   }
 }

@@ -86,6 +86,11 @@ public final class Session extends Party {
     return clock;
   }
 
+  /** Returns null unless this is a live source with its own times. */
+  public @Nullable RefusedTimes refusedTimes() {
+    return outbox.refusedTimes();
+  }
+
   /** Returns where events are written. An adopted source has no such place. */
   public Ring ring() {
     if (ring == null) {

@@ -25,7 +25,9 @@ public final class Records {
   /** The body is the values of a dropped event's keys. */
   public static final int LOST = 2;
 
-  /** One dropped event with unknown keys, or a jump of the clock. There is no body. */
+  /**
+   * One dropped event with unknown keys, a jump of the clock, or a refused time. There is no body.
+   */
   public static final int KEYLESS = 3;
 
   /** Drops that found no room at all, up to the record's time. The body will hold their number. */

@@ -138,6 +138,11 @@ public final class Ring {
     return resting;
   }
 
+  /** Returns whether drops at the ring's end have no record. */
+  public boolean isBlind() {
+    return Tail.has(spool.tail(), Tail.BLIND);
+  }
+
   /** Returns whether so much is unacknowledged that the sender should not be lazy. */
   public boolean isFilling() {
     return pool.inUse() >= hurryChunks;

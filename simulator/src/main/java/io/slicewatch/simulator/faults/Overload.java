@@ -98,9 +98,11 @@ public final class Overload {
       Duration lag = tenants.stream().map(this::lag).max(Duration::compareTo).orElseThrow();
       greatest = lag.compareTo(greatest) > 0 ? lag : greatest;
       calmLooks = lag.compareTo(CAUGHT_UP) <= 0 ? calmLooks + 1 : 0;
-      Invariant.RECOVERS_FROM_OVERLOAD.require(
-          world.elapsedNs() < deadlineNs,
-          () -> "still %s behind, %s after the overload".formatted(lag, limit));
+      if (world.elapsedNs() >= deadlineNs) {
+        Invariant.RECOVERS_FROM_OVERLOAD.require(
+            false, () -> "still %s behind, %s after the overload".formatted(lag, limit));
+        break;
+      }
     }
     return greatest;
   }

@@ -57,9 +57,13 @@ public enum Invariant {
     }
   }
 
+  /** Throws if it does not hold, unless the run has an {@link Excuse} for this invariant. */
   public void require(boolean holds, Supplier<String> otherwise) {
     if (!holds) {
-      throw new Broken(this, otherwise.get());
+      String detail = otherwise.get();
+      if (!Excuse.accepts(this, detail)) {
+        throw new Broken(this, detail);
+      }
     }
   }
 }
