@@ -7,18 +7,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that decides a run.
  *
  * @param faults those that it may draw from
  * @param nodes the cluster's size, or 0 to let the seed choose a small one
- * @param excused an invariant whose breach does not stop the run, or null
+ * @param excused the invariants whose breach does not stop the run
  */
-public record Recipe(long seed, Set<Fault> faults, int nodes, @Nullable Invariant excused) {
+public record Recipe(long seed, Set<Fault> faults, int nodes, Set<Invariant> excused) {
   public Recipe(long seed, Set<Fault> faults, int nodes) {
-    this(seed, faults, nodes, null);
+    this(seed, faults, nodes, Set.of());
   }
 
   /** The command that replays the run. */
@@ -27,7 +26,7 @@ public record Recipe(long seed, Set<Fault> faults, int nodes, @Nullable Invarian
         + seed
         + faultOption()
         + (nodes == 0 ? "" : " --nodes " + nodes)
-        + (excused == null ? "" : " --excuse " + excused);
+        + (excused.isEmpty() ? "" : " --excuse " + names(excused));
   }
 
   private String faultOption() {
@@ -38,7 +37,7 @@ public record Recipe(long seed, Set<Fault> faults, int nodes, @Nullable Invarian
     return left.size() < faults.size() ? " --without " + names(left) : " --faults " + names(faults);
   }
 
-  private static String names(Collection<Fault> faults) {
-    return faults.stream().sorted().map(Fault::name).collect(Collectors.joining(","));
+  private static String names(Collection<? extends Enum<?>> constants) {
+    return constants.stream().sorted().map(Enum::name).collect(Collectors.joining(","));
   }
 }

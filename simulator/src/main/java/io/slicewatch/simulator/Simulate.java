@@ -60,8 +60,8 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--nodes", description = "The size of each cluster. Default: 2 to 6, by seed.")
   private int nodes;
 
-  @Option(names = "--excuse", description = "Go on with the other checks if this invariant breaks.")
-  private @Nullable Invariant excused;
+  @Option(names = "--excuse", split = ",", description = "Go on with the other checks if these invariants break.")
+  private Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
 
   @Option(names = "--no-faults", description = "Strike nothing.")
   private boolean noFaults;

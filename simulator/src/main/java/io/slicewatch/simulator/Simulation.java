@@ -131,7 +131,7 @@ public final class Simulation {
   }
 
   /**
-   * Runs the seed to its end. Call it once. The outcome names the excused invariant only if no
+   * Runs the seed to its end. Call it once. The outcome names an excused invariant only if no
    * other was broken.
    */
   public Outcome run() {
@@ -139,8 +139,8 @@ public final class Simulation {
     try {
       excuse.during(this::strike);
       excuse.during(this::recover);
-      String breach = excuse.firstBreach();
-      return breach == null ? outcome(null, "") : outcome(recipe.excused(), breach);
+      Invariant.Broken breach = excuse.firstBreach();
+      return breach == null ? outcome(null, "") : outcome(breach.invariant(), String.valueOf(breach.getMessage()));
     } catch (Invariant.Broken broken) {
       return outcome(broken.invariant(), String.valueOf(broken.getMessage()));
     } catch (RuntimeException | AssertionError | VirtualMachineError crash) {

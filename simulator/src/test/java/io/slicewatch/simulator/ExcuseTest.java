@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ExcuseTest {
-  private final Excuse excuse = new Excuse(Invariant.SCOUT_AGREES);
+  private final Excuse excuse = new Excuse(Set.of(Invariant.SCOUT_AGREES));
 
   @Test
   void anExcusedBreachIsKeptAndHidesNoLaterOne() {
@@ -20,7 +21,7 @@ class ExcuseTest {
         };
 
     assertThatThrownBy(() -> excuse.during(checks)).hasMessage("another invariant");
-    assertThat(excuse.firstBreach()).isEqualTo("first");
+    assertThat(excuse.firstBreach()).hasMessage("first");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.slicewatch.simulator.invariants.Invariant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -35,9 +36,12 @@ class SeedsTest {
   void survivesItsFaults(long seed, String without, ArgumentsAccessor row) {
     Set<Fault> faults = EnumSet.allOf(Fault.class);
     faults.removeIf(fault -> List.of(without.split(" ", -1)).contains(fault.name()));
-    Invariant excused = row.size() > 2 ? row.get(2, Invariant.class) : null;
+    Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
+    if (row.size() > 2) {
+      Stream.of(row.getString(2).split(" ", -1)).map(Invariant::valueOf).forEach(excused::add);
+    }
     Outcome outcome = new Simulation(new Recipe(seed, faults, 0, excused), _ -> {}).run();
-    if (excused != null && outcome.broken() == excused) {
+    if (excused.contains(outcome.broken())) {
       abort("known bug " + row.getString(3) + ": " + outcome.report());
     }
     assertThat(outcome.passed()).as(outcome::report).isTrue();

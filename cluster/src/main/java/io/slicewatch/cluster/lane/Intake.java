@@ -443,7 +443,8 @@ final class Intake {
   }
 
   /**
-   * A source has refused a time or tag as too far ahead. If that may have been wrong, its next events lack a lift, so their order is in doubt.
+   * A source has refused a time or tag as too far ahead. If that may have been wrong, its next
+   * events lack a lift, so their order is in doubt.
    */
   private void takeRefusedTime(Source source, long aheadNs) {
     if (cursor.refusedNs() <= aheadNs) {

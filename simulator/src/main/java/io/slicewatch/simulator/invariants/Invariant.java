@@ -60,9 +60,9 @@ public enum Invariant {
   /** Throws if it does not hold, unless the run has an {@link Excuse} for this invariant. */
   public void require(boolean holds, Supplier<String> otherwise) {
     if (!holds) {
-      String detail = otherwise.get();
-      if (!Excuse.accepts(this, detail)) {
-        throw new Broken(this, detail);
+      Broken breach = new Broken(this, otherwise.get());
+      if (!Excuse.accepts(breach)) {
+        throw breach;
       }
     }
   }
