@@ -60,7 +60,10 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--nodes", description = "The size of each cluster. Default: 2 to 6, by seed.")
   private int nodes;
 
-  @Option(names = "--excuse", split = ",", description = "Go on with the other checks if these invariants break.")
+  @Option(
+      names = "--excuse",
+      split = ",",
+      description = "Go on with the other checks if these invariants break.")
   private Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
 
   @Option(names = "--no-faults", description = "Strike nothing.")

@@ -131,8 +131,8 @@ public final class Simulation {
   }
 
   /**
-   * Runs the seed to its end. Call it once. The outcome names an excused invariant only if no
-   * other was broken.
+   * Runs the seed to its end. Call it once. The outcome names an excused invariant only if no other
+   * was broken.
    */
   public Outcome run() {
     Excuse excuse = new Excuse(recipe.excused());
@@ -140,7 +140,9 @@ public final class Simulation {
       excuse.during(this::strike);
       excuse.during(this::recover);
       Invariant.Broken breach = excuse.firstBreach();
-      return breach == null ? outcome(null, "") : outcome(breach.invariant(), String.valueOf(breach.getMessage()));
+      return breach == null
+          ? outcome(null, "")
+          : outcome(breach.invariant(), String.valueOf(breach.getMessage()));
     } catch (Invariant.Broken broken) {
       return outcome(broken.invariant(), String.valueOf(broken.getMessage()));
     } catch (RuntimeException | AssertionError | VirtualMachineError crash) {

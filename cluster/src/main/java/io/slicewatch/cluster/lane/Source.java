@@ -79,6 +79,9 @@ final class Source {
    */
   long repeatsUntilNs = Long.MIN_VALUE;
 
+  /** Its {@link #lastNs} when it last sent records in this term. */
+  long sentUntilNs = Long.MIN_VALUE;
+
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */
   long activeAtNs = Long.MIN_VALUE / 2;
 

@@ -121,9 +121,12 @@ final class Watch {
 
   /**
    * The source has sent new records, which is a sign of life unless all were refused or repeats.
+   * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
    */
   void sent(Source source, boolean allRefused) {
-    reached(source, allRefused || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
+    boolean isStuck = source.info.ownTimes() && source.lastNs <= source.sentUntilNs;
+    source.sentUntilNs = source.lastNs;
+    reached(source, allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }
 
   /**

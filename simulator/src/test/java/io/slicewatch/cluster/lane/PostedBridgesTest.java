@@ -160,6 +160,30 @@ class PostedBridgesTest {
   }
 
   @Test
+  void sendingOneTimeOverAndOverCountsAsSilenceUntilTheTimesMoveOn() {
+    long stuckNs = rig.nowNs();
+    for (int ms = 0; ms < 40_000; ms += 200) {
+      first.ship("again", stuckNs + 200 * MS, Bridge.times(stuckNs, false));
+    }
+    assertThat(rig.transcript).contains("Opened");
+    assertThat(lagMs()).isLessThan(1000);
+
+    first.ship("next", rig.nowNs());
+    first.keepUp(3000, 0);
+    assertThat(rig.transcript).contains("next", "Ended");
+  }
+
+  @Test
+  void aBacklogWhoseTimesRiseIsWaitedForThoughItPromisesNothingNew() {
+    long stuckNs = rig.nowNs();
+    for (int ms = 0; ms < 40_000; ms += 200) {
+      first.ship("backlog", stuckNs + 200 * MS + ms, Bridge.times(stuckNs, false));
+    }
+
+    assertThat(rig.transcript).hasSize(200).containsOnly("backlog");
+  }
+
+  @Test
   void aSourceThatStaysBehindCanBeRetired() {
     first.keepUp(3000, HOUR_NS);
 
