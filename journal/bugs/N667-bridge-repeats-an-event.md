@@ -20,9 +20,9 @@ a new source with its own times also inherits from the newest awaited source of 
 
 **Cost.** Two comparisons for a frame, and one pass over the lane's sources for each new bridge whose rules are held up.
 
-**A source that never restarts** could do the same, by sending one and the same time for ever. Records with own times are now a sign of life only if their time rises (`Watch.sent`).
+**A source that never restarts** could do the same, by sending one and the same time for ever. Records with own times are now a sign of life only once their time has risen by 1 ms (`Watch.sent`). Any rise at all was tried, and changed nothing, since each post is lifted 1 ns past the last.
 That was first turned down, since a long backlog with one time, or a relayed log that is out of order, would become a gap. But that takes a whole source wait with no later time, no higher promise and no backpressure.
 The lane cannot tell it from a stuck clock, and a gap is reported where stopped rules are not. Such a sender needs a longer `--source-wait`, or its further events of that time are refused as late.
 `sendingOneTimeOverAndOverCountsAsSilenceUntilTheTimesMoveOn` failed without this, and its neighbour shows that rising times are waited for.
 
-**Left.** From reading the code, two senders can still hold their rules for as long as they go on. One takes a new name at each start. The other's times rise, but only by nanoseconds, as when it takes a tag after each event.
+**Left.** From reading the code, two senders can still hold their rules for as long as they go on. One takes a new name at each start. The other's times crawl, by 1 ms or more in each source wait.

@@ -38,9 +38,9 @@ class RefusedTagTest extends ClusterScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 50, 100_000})
   void aGoodTagThatWasRefusedStillPutsTheNextCloseAfterAHold(int overflowingFiller) {
-    bank.host().suspend();
-    run(700);
     shop.emit("hold", Map.of("id", "a"));
+    run(200);
+    bank.host().suspend();
     run(2_000);
     shop.emit("hold", Map.of("id", "b"));
     bank.host().resume();

@@ -79,7 +79,7 @@ final class Source {
    */
   long repeatsUntilNs = Long.MIN_VALUE;
 
-  /** Its {@link #lastNs} when it last sent records in this term. */
+  /** Its {@link #lastNs} when that last rose by enough to be a sign of life. */
   long sentUntilNs = Long.MIN_VALUE;
 
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */

@@ -52,6 +52,9 @@ final class Watch {
   /** Silence is logged in these steps, and a new primary gives every source one more to find it. */
   private static final long SILENCE_STEP_NS = 5_000_000_000L;
 
+  /** Own times that rise by less stand still, since each tag and post lifts them a little. */
+  private static final long LEAST_RISE_NS = 1_000_000;
+
   private final Context context;
   private final Reconnections reconnections;
   private final LaneState state;
@@ -124,8 +127,8 @@ final class Watch {
    * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
    */
   void sent(Source source, boolean allRefused) {
-    boolean isStuck = source.info.ownTimes() && source.lastNs <= source.sentUntilNs;
-    source.sentUntilNs = source.lastNs;
+    boolean isStuck = source.info.ownTimes() && source.lastNs < source.sentUntilNs + LEAST_RISE_NS;
+    source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
     reached(source, allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }
 

@@ -177,7 +177,7 @@ class PostedBridgesTest {
   void aBacklogWhoseTimesRiseIsWaitedForThoughItPromisesNothingNew() {
     long stuckNs = rig.nowNs();
     for (int ms = 0; ms < 40_000; ms += 200) {
-      first.ship("backlog", stuckNs + 200 * MS + ms, Bridge.times(stuckNs, false));
+      first.ship("backlog", stuckNs + 200 * MS + ms * 1000L, Bridge.times(stuckNs, false));
     }
 
     assertThat(rig.transcript).hasSize(200).containsOnly("backlog");
