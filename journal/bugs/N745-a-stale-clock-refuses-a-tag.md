@@ -24,6 +24,6 @@ Stamped sources need none of this: their bounds hold the true moment, whatever l
 | Make the gap for every refusal | One wild tag would put all of a source's events in doubt |
 | Send the refused time as the record's late bound | Tried. A bound is cut to about a year, so from a source that had named no time yet, a tag a day ahead passed for a good one |
 
-**Test.** `RefusedTagTest`, with an empty, a full and an overflowing buffer. A planted violation afterwards still stands, and so does one just after a tag that is a day ahead. The seed passes with no excuse.
+**Test.** `RefusedTagTest`. With an empty buffer it fails without the fix. With a full or an overflowing one it passes either way, so only the seed shows the case of drops. A planted violation afterwards still stands, and so does one just after a tag that is a day ahead. The seed passes with no excuse.
 
 **Cost.** A record of 32 bytes for each such refusal, and one read of a field for each event with its own time. A tag that was rightly refused also makes the gap, if it is within 1 s by the time that its record arrives.
