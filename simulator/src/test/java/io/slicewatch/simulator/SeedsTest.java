@@ -38,7 +38,9 @@ class SeedsTest {
     faults.removeIf(fault -> List.of(without.split(" ", -1)).contains(fault.name()));
     Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
     if (row.size() > 2) {
-      Stream.of(row.getString(2).split(" ", -1)).map(Invariant::valueOf).forEach(excused::add);
+      Stream.of(String.valueOf(row.getString(2)).split(" ", -1))
+          .map(Invariant::valueOf)
+          .forEach(excused::add);
     }
     Outcome outcome = new Simulation(new Recipe(seed, faults, 0, excused), _ -> {}).run();
     if (excused.contains(outcome.broken())) {

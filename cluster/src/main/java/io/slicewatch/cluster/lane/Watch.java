@@ -129,7 +129,9 @@ final class Watch {
   void sent(Source source, boolean allRefused) {
     boolean isStuck = source.info.ownTimes() && source.lastNs < source.sentUntilNs + LEAST_RISE_NS;
     source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
-    reached(source, allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
+    reached(
+        source,
+        allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }
 
   /**
