@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.invariants.Invariant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -12,11 +13,20 @@ import java.util.stream.Stream;
  *
  * @param faults those that it may draw from
  * @param nodes the cluster's size, or 0 to let the seed choose a small one
+ * @param excused the invariants whose breach does not stop the run
  */
-public record Recipe(long seed, Set<Fault> faults, int nodes) {
+public record Recipe(long seed, Set<Fault> faults, int nodes, Set<Invariant> excused) {
+  public Recipe(long seed, Set<Fault> faults, int nodes) {
+    this(seed, faults, nodes, Set.of());
+  }
+
   /** The command that replays the run. */
   public String command() {
-    return "simulator/run --seed " + seed + faultOption() + (nodes == 0 ? "" : " --nodes " + nodes);
+    return "simulator/run --seed "
+        + seed
+        + faultOption()
+        + (nodes == 0 ? "" : " --nodes " + nodes)
+        + (excused.isEmpty() ? "" : " --excuse " + names(excused));
   }
 
   private String faultOption() {
@@ -27,7 +37,7 @@ public record Recipe(long seed, Set<Fault> faults, int nodes) {
     return left.size() < faults.size() ? " --without " + names(left) : " --faults " + names(faults);
   }
 
-  private static String names(Collection<Fault> faults) {
-    return faults.stream().sorted().map(Fault::name).collect(Collectors.joining(","));
+  private static String names(Collection<? extends Enum<?>> constants) {
+    return constants.stream().sorted().map(Enum::name).collect(Collectors.joining(","));
   }
 }

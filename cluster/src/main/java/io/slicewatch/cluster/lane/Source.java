@@ -85,6 +85,9 @@ final class Source {
    */
   long repeatsUntilNs = Long.MIN_VALUE;
 
+  /** Its {@link #lastNs} when that last rose by enough to be a sign of life. */
+  long sentUntilNs = Long.MIN_VALUE;
+
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */
   long activeAtNs = Long.MIN_VALUE / 2;
 
