@@ -95,7 +95,9 @@ final class Intake {
       return;
     }
     source.frames++;
-    source.isBackWithoutNews = false;
+    if (source.isBackWithoutNews) {
+      draft.note(new Note.BackWithoutNews(source.ref(), false));
+    }
     if (frame.firstSequence() > source.nextSequence) {
       // Frames under way at backpressure skip ahead. At any other time the emitter is waiting for
       // an acknowledgement that can never come, so it is told where to go on from.
@@ -162,7 +164,11 @@ final class Intake {
       }
       if (cursor.kind() == EventCursor.Kind.UNKNOWN) {
         logRun(source, frame);
-        takeStretch(source, wildNs);
+        if (cursor.refusedNs() > 0) {
+          takeRefusedTime(source, aheadNs);
+        } else {
+          takeStretch(source, wildNs);
+        }
         continue;
       }
       int schema = cursor.schemaIndex();
@@ -446,6 +452,18 @@ final class Intake {
     if (reason != Gap.Reason.OVERFLOW
         || !gaps.takeIfMassLoss(source, types, cursor.eventCount(), fromNs, untilNs, reason)) {
       gaps.stretch(source, types, fromNs, untilNs, reason);
+    }
+    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
+  }
+
+  /**
+   * A source has refused a time or tag as too far ahead. If that may have been wrong, its next
+   * events lack a lift, so their order is in doubt.
+   */
+  private void takeRefusedTime(Source source, long aheadNs) {
+    if (cursor.refusedNs() <= aheadNs) {
+      long fromNs = Math.max(earliestNs(), source.promiseNs + 1);
+      stretch(source, source.declarations.names, fromNs, aheadNs + 1, Gap.Reason.CLOCK);
     }
     draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
   }
