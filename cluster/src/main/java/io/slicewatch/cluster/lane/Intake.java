@@ -155,6 +155,7 @@ final class Intake {
           && (timeNs > aheadNs || !Reply.Credit.covers(horizonNs, timeNs, cursor.earlyNs()))
           && (timeNs <= wildNs || horizonNs < nowNs)) {
         logRun(source, frame);
+        logUnsureOfHeld(source);
         long errorNs = source.unstatedErrorNs > 0 ? source.unstatedErrorNs : Protocol.MAX_ERROR_NS;
         watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);
         watch.heldBack(source);
@@ -163,7 +164,11 @@ final class Intake {
       }
       if (cursor.kind() == EventCursor.Kind.UNKNOWN) {
         logRun(source, frame);
-        takeStretch(source, wildNs);
+        if (cursor.refusedNs() > 0) {
+          takeRefusedTime(source, aheadNs);
+        } else {
+          takeStretch(source, wildNs);
+        }
         continue;
       }
       int schema = cursor.schemaIndex();
@@ -329,6 +334,17 @@ final class Intake {
     }
   }
 
+  /**
+   * The frontier goes on while the cursor's record is held. If that may truly have happened long
+   * before its time, so may those after it, and the gap must be logged before an outage can come.
+   */
+  private void logUnsureOfHeld(Source source) {
+    if (cursor.earlyNs() > Protocol.MAX_ERROR_NS && earliestNs() > source.heldUnsureUntilNs) {
+      source.heldUnsureUntilNs = cursor.timeNs();
+      stretch(source, source.awaitedTypes(), earliestNs(), cursor.timeNs(), Gap.Reason.CLOCK);
+    }
+  }
+
   /** The earliest that the cursor's record may truly have happened. */
   private long earliestNs() {
     return Math.max(1, cursor.timeNs() - cursor.earlyNs());
@@ -436,6 +452,18 @@ final class Intake {
     if (reason != Gap.Reason.OVERFLOW
         || !gaps.takeIfMassLoss(source, types, cursor.eventCount(), fromNs, untilNs, reason)) {
       gaps.stretch(source, types, fromNs, untilNs, reason);
+    }
+    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
+  }
+
+  /**
+   * A source has refused a time or tag as too far ahead. If that may have been wrong, its next
+   * events lack a lift, so their order is in doubt.
+   */
+  private void takeRefusedTime(Source source, long aheadNs) {
+    if (cursor.refusedNs() <= aheadNs) {
+      long fromNs = Math.max(earliestNs(), source.promiseNs + 1);
+      stretch(source, source.declarations.names, fromNs, aheadNs + 1, Gap.Reason.CLOCK);
     }
     draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
   }

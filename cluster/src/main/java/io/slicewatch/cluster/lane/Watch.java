@@ -52,6 +52,9 @@ final class Watch {
   /** Silence is logged in these steps, and a new primary gives every source one more to find it. */
   private static final long SILENCE_STEP_NS = 5_000_000_000L;
 
+  /** Own times that rise by less stand still, since each tag and post lifts them a little. */
+  private static final long LEAST_RISE_NS = 1_000_000;
+
   private final Context context;
   private final Reconnections reconnections;
   private final LaneState state;
@@ -121,9 +124,14 @@ final class Watch {
 
   /**
    * The source has sent new records, which is a sign of life unless all were refused or repeats.
+   * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
    */
   void sent(Source source, boolean allRefused) {
-    reached(source, allRefused || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
+    boolean isStuck = source.info.ownTimes() && source.lastNs < source.sentUntilNs + LEAST_RISE_NS;
+    source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
+    reached(
+        source,
+        allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
   }
 
   /**
@@ -154,6 +162,7 @@ final class Watch {
   /** Takes a promise. One that is stuck in the past is as good as silence. */
   void promised(Source source, long promiseNs, long nowNs) {
     if (promiseNs > source.promiseNs) {
+      gaps.keepPromiseBeforeGuess(source);
       source.promiseNs =
           Math.max(source.promiseNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
       reached(source, source.promiseNs);
@@ -183,6 +192,7 @@ final class Watch {
   /** The lane will not take a source's next events yet, which is no fault of the source. */
   void heldBack(Source source) {
     source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;
+    source.inheritedAtNs = listenedNs;
     heard(source);
   }
 
