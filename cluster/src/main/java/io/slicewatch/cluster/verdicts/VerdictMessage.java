@@ -76,7 +76,8 @@ public interface VerdictMessage extends Message {
       List<Long> offsets,
       long ahead,
       long expiredEnd,
-      Map<String, Long> expiredEnds, long lostEnd)
+      Map<String, Long> expiredEnds,
+      long lostEnd)
       implements VerdictMessage {
     /** Whether a reader that asked for this cursor misses verdicts, in this page or later. */
     public boolean skipsVerdictsFrom(long cursor) {

@@ -189,6 +189,7 @@ final class VerdictReaders {
             List.copyOf(batches.keySet()),
             ahead,
             runs.expiredEnd(),
-            expiredEnds, log.lostEnd()));
+            expiredEnds,
+            log.lostEnd()));
   }
 }
