@@ -25,7 +25,9 @@ public final class Records {
   /** The body is the values of a dropped event's keys. */
   public static final int LOST = 2;
 
-  /** One dropped event with unknown keys, or a jump of the clock. There is no body. */
+  /**
+   * One dropped event with unknown keys, a jump of the clock, or a refused time. There is no body.
+   */
   public static final int KEYLESS = 3;
 
   /** Drops that found no room at all, up to the record's time. The body will hold their number. */
@@ -52,6 +54,9 @@ public final class Records {
 
   /** In a shape: the sender found the event's time or tag to be in the future. */
   static final int FUTURE = 1 << 6;
+
+  /** In the shape of a jump, from version 3 on: the clock was behind, so its promises hold. */
+  public static final int WAS_BEHIND = FUTURE;
 
   private static final DropReason[] REASONS = DropReason.values();
 
