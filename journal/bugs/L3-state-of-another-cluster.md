@@ -17,4 +17,7 @@ one whose files do not say whose they are: checkpoints are numbered alike in eve
 
 **Cost.** `POST /v1/nodes/join` has an optional `cluster`.
 
-**Left.** Files of two clusters that someone mixes inside one `state/` are not told apart.
+Only the first map that was found used to count. A node now refuses a `state/` with maps of two clusters, which copying one folder over another can leave. The same test has that case.
+
+**Left.** Logs and checkpoints carry no cluster ID. If an operator copies another cluster's `state/log` or `state/shard` beside this one's map, they pass for its own. No command, fault or documented step does that.
+It could be known, by an ID in every segment and checkpoint. That was not built.

@@ -14,4 +14,12 @@ since an old retention or destination would have done the same.
 
 **Test.** `RuleChangesTest.aNodeThatWakesDoesNotApplyARequestThatOthersHaveOvertaken`.
 
-**Left.** A client of its own that gives up on a node within 20 s, applies twice elsewhere, and all within that time, can still be overtaken.
+**Within those 20 s** a client of its own could still give up on a node, apply twice elsewhere, and be overtaken. Two more checks close that.
+
+| Check | Covers | Test in `RuleChangesTest` |
+|---|---|---|
+| A request gets 503 if a file that it would overwrite has changed since the node read it. Changes to other files are still merged | Any client, if the node is held up after it has read the request | `norDoesOneThatWasHeldUpForOnlySeconds` |
+| With `if_change`, a request is refused after any later change | Any delay, for a client that sends it | `aRequestThatNamesTheChangeItFollowsIsRefusedAfterAnother` |
+
+**Left.** Without `if_change`, a request that is delayed before the node reads it is the same bytes, at the same moment, as a new request to go back to the old text. No design can tell those apart.
+Such a request is also applied if the file was changed and changed back while the node held it.

@@ -22,13 +22,16 @@ They also missed a time daemon's slew of over 1,250 parts in a million, which mo
 | One way, and small enough to pass for drift over a long cut | Whatever two readings prove the offset to have moved by may have come at any time between them, at up to a tenth of the time | `ErrorBoundTest.aQuickSlewDuringACutIsWithinTheBounds` |
 | Undone before the next reading | The clock is compared with `CLOCK_MONOTONIC_RAW` several times a second, and the excess widens the bounds between those readings (`Slews`, `UnslewedClock`) | `ClockHolesTest.anEmittersMonotonicClockIsSlewedWhileItIsCutOff` |
 
-That costs the agent a thread. The simulator's emitters have the unslewed clock, unless a test hides it. I did not slew a real kernel's clock, which would have moved it for every process on the machine.
+A new agent missed even a one-way slew since the last agent, unless it looked like a stop. It now widens the bounds of waiting events by what the saved reading proves the offset to have moved, at up to a tenth
+of the time to its first reading (`ClientTimesTest.aNewAgentAllowsForASlewEitherWaySinceTheLast`). Always starting from the saved reading would have been simpler, but after an hour with no agent every waiting event would be a gap.
+
+Watching for slews costs the agent a thread. The simulator's emitters have the unslewed clock, unless a test hides it. I did not slew a real kernel's clock, which would have moved it for every process on the machine.
 
 My first version let any proven slew take an event back behind its source's promise. Plain drift then did that too, so only a slew that was seen does.
 
 **Left.** A Java emitter reads the unslewed clock only on Java 22 and later, with native access enabled. Without that it misses a slew that is undone before the next reading, and a forward one in the 1.5 s after its last reading, for which it has made promises.
 Since [W27](W27-clocks-at-the-first-upgrade.md) the README states the drift that is assumed as a limit.
-The agent, which serves Python and Node, misses a slew while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
+The agent, which serves Python and Node, misses a slew that is done and undone while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
 
 ## Why no design can know
 
@@ -46,3 +49,5 @@ Where only the emitter is cut off, a bound of a tenth of the time to the nearest
 which the simulator's oracle counts as needless doubt.
 
 The product allows 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.
+
+With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -444,6 +445,13 @@ class UpAndNodeTest {
     assertRefused(slicewatch("node", "--data", stray, strayPort, "--init"), "an earlier cluster");
     Files.copy(fresh.resolve("node-1/membership"), Path.of(stray, "membership"));
     assertRefused(slicewatch("node", "--data", stray, strayPort), "which is another");
+
+    try (Stream<Path> maps = Files.walk(fresh.resolve("node-0/state/controller"))) {
+      for (Path map : maps.filter(Files::isRegularFile).toList()) {
+        Files.copy(map, Path.of(stray, "state/controller", "copied-" + map.getFileName()));
+      }
+    }
+    assertRefused(slicewatch("node", "--data", stray, strayPort), "more than one cluster");
   }
 
   private static void assertRefused(Processes.Ended ended, String why) {

@@ -50,10 +50,11 @@ public final class ClusterTimes {
     }
     // Moments before any reading are placed by the first, so that must be the best of them all.
     ClockReadings.Summary best = first.summary();
-    if (earlier != null && best.showsStopSince(earlier)) {
-      times.readings.add(earlier);
+    if (earlier == null) {
+      times.readings.add(best);
+    } else {
+      times.readings.resume(earlier, best);
     }
-    times.readings.add(best);
     Thread.ofPlatform().daemon().name("cluster-clock").start(times::keepReading);
     Thread.ofPlatform().daemon().name("slews").start(times::keepWatching);
     return times;

@@ -31,13 +31,16 @@ public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) 
       }
     }
     List<Path> maps = filesUnder(state.resolve(Consensus.FOLDER), Long.MAX_VALUE);
+    Long clusterId = null;
     for (Path file : maps) {
-      Long clusterId = Consensus.clusterOf(Files.readAllBytes(file));
-      if (clusterId != null) {
-        return new StoredState(state, false, clusterId);
+      Long ofFile = Consensus.clusterOf(Files.readAllBytes(file));
+      if (clusterId == null) {
+        clusterId = ofFile;
+      } else if (ofFile != null && !ofFile.equals(clusterId)) {
+        throw new StoredState(state, false, null).refusal("files of more than one cluster");
       }
     }
-    return new StoredState(state, filesUnder(state, 1).isEmpty(), null);
+    return new StoredState(state, filesUnder(state, 1).isEmpty(), clusterId);
   }
 
   private static List<Path> filesUnder(Path folder, long most) throws IOException {

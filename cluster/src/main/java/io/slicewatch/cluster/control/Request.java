@@ -47,8 +47,19 @@ public sealed interface Request extends Message {
       List<String> remove,
       boolean prune,
       boolean fresh,
-      boolean dryRun)
+      boolean dryRun,
+      @Nullable Integer ifChange)
       implements Request {
+    /** A request with no {@code ifChange}, the number that the newest change must have. */
+    public ApplyRules(
+        Map<String, String> ruleFiles,
+        List<String> remove,
+        boolean prune,
+        boolean fresh,
+        boolean dryRun) {
+      this(ruleFiles, remove, prune, fresh, dryRun, null);
+    }
+
     /** A request that leaves the other files alone. */
     public ApplyRules(Map<String, String> ruleFiles, boolean fresh, boolean dryRun) {
       this(ruleFiles, List.of(), false, fresh, dryRun);

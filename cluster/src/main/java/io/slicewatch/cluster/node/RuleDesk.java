@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
  * other change of rules has come in between, and otherwise the desk merges again, so two teams that
  * apply at once both keep their files. If their files have one name, the later is refused while the
- * earlier has live instances.
+ * earlier has live instances. A request never overwrites a file that has changed since it arrived.
  */
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
@@ -141,7 +141,23 @@ public final class RuleDesk implements Actor {
   private void start(Apply apply) {
     ClusterMap map =
         prepared != null && prepared.version() > apply.map.version() ? prepared : apply.map;
+    int newest = map.changes().getLast().number();
+    Integer expected = apply.request.ifChange();
+    if (expected != null && expected != newest) {
+      String why = "the newest change is %d, and if_change is %d. Read the rules again";
+      // A node whose map is behind cannot tell yet.
+      context.send(
+          apply.caller, new Reply.Refused(why.formatted(newest, expected), newest < expected));
+      return;
+    }
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
+    if (merge.undoesEditSince(
+        apply.map.changes().getLast().ruleFiles(), map.changes().getLast().ruleFiles())) {
+      // Its caller may be the one who made that edit. One who is still waiting tries again.
+      context.send(
+          apply.caller, new Reply.Refused("another request has just changed these files", true));
+      return;
+    }
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
     Job started =
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The files that a cluster has once a request has been laid over its present ones. A file is known
@@ -83,6 +85,14 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
     }
     displaced.keySet().removeAll(edited);
     return displaced;
+  }
+
+  /** Whether this replaces or removes one of the present files that differs from the earlier. */
+  boolean undoesEditSince(Map<String, String> earlier, Map<String, String> present) {
+    return Stream.concat(earlier.keySet().stream(), present.keySet().stream())
+        .anyMatch(name ->
+            !Objects.equals(present.get(name), earlier.get(name))
+                && !Objects.equals(present.get(name), files.get(name)));
   }
 
   private static Map<String, String> byBaseName(Map<String, String> files) {

@@ -109,6 +109,9 @@ final class ClockHistory {
   private long stoppedNs;
   private long stoppedByNs = Long.MIN_VALUE;
 
+  // How far the offset is known to have risen, or if negative fallen, before the first reading.
+  private long movedBeforeNs;
+
   private boolean mayHaveStopped;
   private final Slews slews;
 
@@ -129,6 +132,7 @@ final class ClockHistory {
     readings.clear();
     confirmedNs = Long.MIN_VALUE;
     stoppedNs = 0;
+    movedBeforeNs = 0;
   }
 
   /** Keeps only the last reading, which sums up the others. */
@@ -142,6 +146,11 @@ final class ClockHistory {
   void stoppedBefore(long monotonicNs, long lengthNs) {
     stoppedNs += lengthNs;
     stoppedByNs = monotonicNs;
+  }
+
+  /** Notes how far the offset rose at some time before the first reading, perhaps by a slew. */
+  void movedBefore(long riseNs) {
+    movedBeforeNs = riseNs;
   }
 
   /** Notes that the next reading may follow a stop, even if it leaves little room for one. */
@@ -254,6 +263,7 @@ final class ClockHistory {
     into.contradicted = false;
     if (beforeIndex < 0) {
       lowNs = lowBeforeAny(afterIndex, monotonicNs);
+      highNs += slewBeforeAnyNs(-movedBeforeNs, afterIndex, monotonicNs);
     } else {
       Reading before = readings.get(beforeIndex);
       long sinceNs = monotonicNs - before.answeredNs;
@@ -307,7 +317,13 @@ final class ClockHistory {
   }
 
   private long lowBeforeAny(int index, long monotonicNs) {
-    return readings.get(index).lowAt(monotonicNs) - (monotonicNs <= stoppedByNs ? stoppedNs : 0);
+    return readings.get(index).lowAt(monotonicNs)
+        - (monotonicNs <= stoppedByNs ? stoppedNs : 0)
+        - slewBeforeAnyNs(movedBeforeNs, index, monotonicNs);
+  }
+
+  private long slewBeforeAnyNs(long movedNs, int index, long monotonicNs) {
+    return beyondDriftNs(movedNs, 0, Math.max(0, readings.get(index).askedNs - monotonicNs));
   }
 
   /** Returns the first reading that was asked for from a moment on, or else the last. */

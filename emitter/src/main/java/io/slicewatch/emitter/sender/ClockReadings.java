@@ -19,7 +19,7 @@ public final class ClockReadings {
   /** What some readings come to: cluster time less monotonic time, at a moment. */
   public record Summary(long monotonicNs, Span offset) {
     /** Returns whether the monotonic clock must have stopped since an earlier summary. */
-    public boolean showsStopSince(Summary earlier) {
+    boolean showsStopSince(Summary earlier) {
       long driftNs = Protocol.driftNs(monotonicNs - earlier.monotonicNs);
       return monotonicNs > earlier.monotonicNs
           && offset.earliestNs > earlier.offset.latestNs + driftNs;
@@ -46,6 +46,23 @@ public final class ClockReadings {
         summary.monotonicNs,
         summary.offset.earliestNs,
         summary.offset.latestNs);
+  }
+
+  /**
+   * Adds the first reading of a process, with the last of an earlier process. Nobody watched the
+   * clock between them, so a change of the offset may have been a stop or a quick slew.
+   */
+  public synchronized void resume(Summary earlier, Summary first) {
+    if (first.showsStopSince(earlier)) {
+      add(earlier);
+    } else if (first.offset.earliestNs > earlier.offset.latestNs
+        || first.offset.latestNs < earlier.offset.earliestNs) {
+      long ofEarliestNs = first.offset.earliestNs - earlier.offset.earliestNs;
+      long ofLatestNs = first.offset.latestNs - earlier.offset.latestNs;
+      history.movedBefore(
+          Math.abs(ofEarliestNs) > Math.abs(ofLatestNs) ? ofEarliestNs : ofLatestNs);
+    }
+    add(first);
   }
 
   /** Returns whether a reading has come since a moment, so that {@link #find} can place it. */

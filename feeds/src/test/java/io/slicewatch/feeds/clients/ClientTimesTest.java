@@ -44,6 +44,23 @@ class ClientTimesTest {
     assertThat(span.latestNs()).isGreaterThanOrEqualTo(momentNs + OFFSET + 20 * SECOND);
   }
 
+  @Test
+  void aNewAgentAllowsForASlewEitherWaySinceTheLast() throws InterruptedException {
+    for (long slewNs : new long[] {-400 * MS, 400 * MS, 0}) {
+      // The slew may all have come after the event, and over an hour it would pass for drift.
+      long momentNs = System.nanoTime() - 5 * SECOND;
+      ClockReadings.Summary saved =
+          new ClockReadings.Summary(
+              momentNs - 3600 * SECOND, new ClockReadings.Span(OFFSET - MS, OFFSET + MS));
+
+      ClockReadings.Span span =
+          ClusterTimes.start(slowAtFirst(slewNs), saved).readings().find(momentNs);
+
+      assertThat(momentNs + OFFSET).isBetween(span.earliestNs(), span.latestNs());
+      assertThat(span.latestNs() - span.earliestNs()).isLessThan(Math.abs(slewNs) + 300 * MS);
+    }
+  }
+
   /** A cluster whose first answer is uncertain by 5 s, and which is ahead of the old offset. */
   private static Nodes slowAtFirst(long aheadNs) {
     AtomicInteger calls = new AtomicInteger();

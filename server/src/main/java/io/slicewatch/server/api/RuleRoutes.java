@@ -25,7 +25,8 @@ final class RuleRoutes {
       // As `rules apply --fresh`: it makes new rules exact at once, and is off because it risks
       // false violations. Set it when no earlier event matters. See journal/switches.md.
       boolean fresh,
-      boolean dryRun) {}
+      boolean dryRun,
+      @Nullable Integer ifChange) {}
 
   record Outcome(String rule, String action, boolean pastIsGap) {}
 
@@ -65,7 +66,7 @@ final class RuleRoutes {
     remove.forEach(name -> Call.required(name, "remove"));
     Reply.Applied applied =
         cluster.control(
-            new Request.ApplyRules(files, remove, apply.prune(), apply.fresh(), apply.dryRun()),
+            new Request.ApplyRules(files, remove, apply.prune(), apply.fresh(), apply.dryRun(), apply.ifChange()),
             Reply.Applied.class);
     List<Outcome> outcomes =
         applied.rules().stream()

@@ -85,6 +85,44 @@ class RuleChangesTest {
   }
 
   @Test
+  void norDoesOneThatWasHeldUpForOnlySeconds() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      int slow = (rig.status(1).leader() + 1) % 3;
+      int other = (slow + 1) % 3;
+      rig.world
+          .network()
+          .setFilter((from, _, message) ->
+              from.node() == slow && message instanceof ControlMessage.Forward);
+      Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
+      Map<String, String> newer = Map.of("all.rules", EVENTS + rule("r", "a", 20));
+      rig.send(slow, new Request.ApplyRules(older, false, false), _ -> {});
+      rig.run(1);
+      rig.ask(other, new Request.ApplyRules(older, false, false));
+      rig.ask(other, new Request.ApplyRules(newer, false, false));
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(10);
+
+      assertThat(rig.map(other).inForce().ruleFiles()).isEqualTo(newer);
+    }
+  }
+
+  @Test
+  void aRequestThatNamesTheChangeItFollowsIsRefusedAfterAnother() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      int seen = rig.map(1).inForce().number();
+      Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
+      Map<String, String> newer = Map.of("all.rules", EVENTS + rule("r", "a", 20));
+
+      assertThat(rig.ask(1, new Request.ApplyRules(newer, List.of(), false, false, false, seen)))
+          .isInstanceOf(Reply.Applied.class);
+      assertThat(rig.ask(2, new Request.ApplyRules(older, List.of(), false, false, false, seen)))
+          .isInstanceOf(Reply.Refused.class);
+      assertThat(rig.map(1).inForce().ruleFiles()).isEqualTo(newer);
+    }
+  }
+
+  @Test
   void filesThatAreAppliedAtOnceThroughDifferentNodesAllStay() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       List<Reply> replies = new ArrayList<>();
