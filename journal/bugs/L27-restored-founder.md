@@ -22,3 +22,8 @@ by the number and time of a change, which are the same on both sides while there
 
 **Left.** While such a copy is cut off from every other node, it cannot be told from a cluster that has not grown yet, and a node that joins it makes
 a second cluster until they meet.
+
+## Why no design can know
+
+A founder that restarts before anyone has joined, and one that is restored from a copy of that moment and cut off, have the same disk and get the same messages. The first must serve, or no cluster of one node could ever restart.
+So the second serves too. What it accepts stays in its folder, and is not merged. Giving it a `--join` that names the others lets it find them as soon as any can be reached.

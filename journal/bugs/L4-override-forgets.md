@@ -20,5 +20,9 @@ syncs an `opening` with the segment's start. After a restart, an entry past that
 
 **Cost.** One small synced write on each such node for each new map, and at most one at a time. One more small file in each segment, written beside its head.
 
-**Left.** An override can only use what the remaining nodes have. A rule or a revocation that none of them had heard of is lost with the voters. A segment is put back only if the
+**Left.** An override can only use what the remaining nodes have. A rule or a revocation that none of them had heard of is lost with the voters. No design can know of a decision whose every copy is gone.
+Waiting for every node before answering would let any node that is down stop a revocation. So [operations](../../docs/operations.md) says to repeat recent changes after an override.
+
+A segment is put back only if the
 map has the one before it, and still names its node as a holder or a spare.
+So the remaining nodes must have stored the map of the failover before, or of the choice of that spare. If none has, the segment's events can be lost. That could be known from its `opening`, and was not built.

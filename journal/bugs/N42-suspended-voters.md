@@ -19,3 +19,8 @@ are called within that time follow the override.
 **Cost.** One more map after a lapse. If most voters were out of touch for over 5 s, failovers wait about 1 s longer, and up to 10 s if a node is still missing. A leader whose wall clock jumps ahead waits as long.
 
 **Left.** Voters that stay apart for longer do part, and need an operator. They cannot be told from a majority whose third node has died.
+
+## Why no design can know
+
+Two voters wake and hear nobody else. In one history the other nodes are dead or cut off, and these two must go on, as any majority must. In another the others were told to override them. The two have the same disks, clocks and messages in both.
+It takes an operator's word that they are not running anywhere, and their running again all the same. What they then accept stays in their folders. Merging it would put events behind verdicts that the other side has already given.

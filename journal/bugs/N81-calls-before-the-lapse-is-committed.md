@@ -18,3 +18,6 @@ made the same claim.
 **Cost.** None. No format changed.
 
 **Left.** The two sides have parted, since each has a map that the other lacks. Both go on, `status` names the second controller, and an operator must choose one.
+
+No design can avoid that. The override could not know of a map that only the suspended voters had, and they could not know of the override: see [N42](N42-suspended-voters.md#why-no-design-can-know).
+It follows only from overriding voters that run again with their old folders. Nothing is deleted, but what the side that is given up accepted is not merged.

@@ -18,3 +18,9 @@ Only reporting that stretch was weighed. The false violation would have stood fo
 **Cost.** A holder that is lost for good makes failures on posted types suspects until an operator acts. `status` names it.
 
 **Left.** A node without a lease that is cut off, and is lost with its disk before it is heard again, tells nobody. Its clients count as having reached no node. One that only restarts [does tell](N684-cut-off-node-restarts.md).
+
+## Why no design can know
+
+This holds for a node without a lease that never returns with its disk. In one history it dies at the cut, and the client's event happens late. In another it turns a timely post away behind the cut, and is then destroyed.
+The other nodes get the same messages in both, and the same post without a time.
+The only safe answer is a gap for as long as any node is down, even one that has had no such post for 10 minutes. That would take true violations from every cluster that loses an idle node, so [leases](../post-leases.md#choices) draw the line.
