@@ -66,7 +66,8 @@ final class RuleRoutes {
     remove.forEach(name -> Call.required(name, "remove"));
     Reply.Applied applied =
         cluster.control(
-            new Request.ApplyRules(files, remove, apply.prune(), apply.fresh(), apply.dryRun(), apply.ifChange()),
+            new Request.ApplyRules(
+                files, remove, apply.prune(), apply.fresh(), apply.dryRun(), apply.ifChange()),
             Reply.Applied.class);
     List<Outcome> outcomes =
         applied.rules().stream()
