@@ -13,6 +13,9 @@ final class Expectations {
   private static final int LEAST_SAMPLED_LOSS = 1_000_000;
   private static final int EXAMPLES = 5;
 
+  /** An overload may bring millions, which its drops account for. */
+  private static final int MOST_KEPT_DOUBTS = 1_000_000;
+
   /**
    * What makes a violation the one that was planted.
    *
@@ -22,6 +25,8 @@ final class Expectations {
 
   private record Arrival(Identity identity, long timeNs, long arrivedNs) {}
 
+  private record Doubt(Identity identity, long timeNs, boolean suspect) {}
+
   /** A violation that has not arrived yet. */
   static final class Expected {
     private final Moment time;
@@ -29,6 +34,7 @@ final class Expectations {
     private final long plannedNs;
     private final long storyFromNs;
     private volatile boolean excused;
+    private volatile boolean mayBeSuspect;
 
     private Expected(Moment time, Alert kind, long storyFromNs, long plannedNs) {
       this.time = time;
@@ -41,10 +47,17 @@ final class Expectations {
     void excuse() {
       excused = true;
     }
+
+    /** It hangs on a race. */
+    void allowSuspect() {
+      mayBeSuspect = true;
+    }
   }
 
   private final long warmupNs;
   private final Stalls stalls;
+  private final HostLosses losses;
+  private final List<Doubt> doubts = new ArrayList<>();
   private final Map<Identity, Expected> awaited = new HashMap<>();
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
@@ -60,10 +73,22 @@ final class Expectations {
   private long misstated;
   private long suspects;
   private long latestNs;
+  private long clusterStartNs;
+  private long freshAlerts;
 
-  Expectations(long warmupNs, Stalls stalls) {
+  Expectations(long warmupNs, Stalls stalls, List<Long> hostLossesNs) {
     this.stalls = stalls;
     this.warmupNs = warmupNs;
+    this.losses = new HostLosses(hostLossesNs);
+  }
+
+  synchronized void startAt(long clusterTimeNs) {
+    clusterStartNs = clusterTimeNs;
+  }
+
+  /** Takes the events that a lost host had no answer for, and their keys. */
+  synchronized void lostWithHost(long events, List<String> keys) {
+    losses.add(events, keys);
   }
 
   /**
@@ -102,11 +127,18 @@ final class Expectations {
     }
   }
 
-  synchronized void inconclusive(String rule, String binding, boolean suspect, String reason) {
+  synchronized void inconclusive(Identity identity, long timeNs, boolean suspect, String reason) {
     inconclusive++;
     suspects += suspect ? 1 : 0;
-    doubted.add(rule + " " + binding);
-    note("inconclusive: " + rule + " " + binding + ": " + reason);
+    if (suspect) {
+      doubted.add(identity.rule + " " + identity.binding);
+    }
+    if (doubts.size() < MOST_KEPT_DOUBTS) {
+      doubts.add(new Doubt(identity, timeNs, suspect));
+    }
+    if (!losses.mayHaveBegunBy(timeNs - clusterStartNs)) {
+      note("inconclusive: " + identity.rule + " " + identity.binding + ": " + reason);
+    }
   }
 
   /**
@@ -152,6 +184,12 @@ final class Expectations {
     longestMsBySecond.forEach((second, ms) -> tally.add(Timeline.Series.ALERT_MS, second, ms));
     tally.add(Tally.Count.HELD_BACK_ALERTS, awaited.size() - outstanding());
     tally.add(Tally.Count.INCONCLUSIVE, inconclusive);
+    tally.add(Tally.Count.UNEXPLAINED, inconclusive - doubts.size() + unexplained().count());
+    tally.add(Tally.Count.LOST_WITH_HOSTS, losses.events());
+    tally.add(Tally.Count.FRESH_ALERTS, freshAlerts);
+    tally.add(
+        Tally.Count.FRESH_SUSPECTS,
+        awaited.entrySet().stream().filter(each -> isFresh(each.getKey(), each.getValue())).count());
     latencies.forEach(tally::add);
   }
 
@@ -160,7 +198,36 @@ final class Expectations {
     List<String> examples = new ArrayList<>(oddities);
     unexpected.keySet().stream().limit(EXAMPLES).forEach(each -> examples.add("false: " + each));
     lost(judgedNs).limit(EXAMPLES).forEach(each -> examples.add("missing: " + each));
+    if (losses.events() > 0) {
+      unexplained().limit(EXAMPLES).forEach(each -> examples.add("unexplained: " + each));
+    }
     return examples;
+  }
+
+  private Stream<Doubt> unexplained() {
+    return doubts.stream().filter(doubt -> !isExplained(doubt));
+  }
+
+  /**
+   * A race accounts only for a planted violation's suspect. A lost host accounts for that too, for
+   * the report of its gap, and for a failure that the lack of its events brought about.
+   */
+  private boolean isExplained(Doubt doubt) {
+    Identity identity = doubt.identity;
+    Expected planted = doubt.suspect ? awaited.get(identity) : null;
+    if (planted != null && planted.mayBeSuspect) {
+      return true;
+    }
+    return losses.mayHaveBegunBy(doubt.timeNs - clusterStartNs)
+        && (planted != null
+            || identity.binding.isEmpty()
+            || identity.message.equals(Team.WRONG_TOTAL)
+            || losses.mayHaveTouched(identity.binding));
+  }
+
+  private boolean isFresh(Identity identity, Expected expected) {
+    return losses.isFresh(expected.storyFromNs, expected.plannedNs)
+        && identity.binding.contains("hold=");
   }
 
   private Stream<Map.Entry<Identity, Expected>> missing() {
@@ -169,6 +236,7 @@ final class Expectations {
 
   private boolean mustCome(Identity identity, Expected expected) {
     return !expected.excused
+        && !losses.mayHaveTouched(identity.binding)
         && !doubted.contains(identity.rule() + " " + identity.binding())
         && (mostLost.getOrDefault(identity.rule(), 0L) < LEAST_SAMPLED_LOSS
             || expected.time.latestNs()
@@ -186,6 +254,7 @@ final class Expectations {
       misstated++;
       note("the time of " + arrival + " is outside " + expected.time);
     }
+    freshAlerts += isFresh(arrival.identity, expected) ? 1 : 0;
     long latencyUs = Math.max(0, arrival.arrivedNs - expected.plannedNs) / 1000;
     recent.recordValue(latencyUs);
     longestMsBySecond.merge(

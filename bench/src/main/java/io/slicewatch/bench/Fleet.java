@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One player's sources. A four-hundredth of them carry half of its events, and a fifth emit less
@@ -17,6 +18,10 @@ final class Fleet {
   final Pool holding;
   final Pool settling;
   final Pool closing;
+
+  /** Dates the events, in the untagged profile. */
+  final @Nullable ProducerClock clock;
+
   private final List<Source> all = new ArrayList<>();
 
   /** Starts to connect a source that emits these types. */
@@ -39,8 +44,7 @@ final class Fleet {
       holding = new Pool(start(count, "all", player, roles, teams, starter), teams.size(), rate);
       settling = holding;
       closing = holding;
-      return;
-    }
+    } else {
     int closers = Math.max(1, count / 100);
     int holders = (count - closers) / 2;
     holding =
@@ -58,6 +62,8 @@ final class Fleet {
             start(closers, "accounts", player, roles.subList(2, 3), teams, starter),
             teams.size(),
             0);
+    }
+    clock = workload.has(Profile.UNTAGGED) ? new ProducerClock(all) : null;
   }
 
   List<Source> sources() {

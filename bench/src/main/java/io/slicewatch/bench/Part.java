@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Part {
   private static final long REPORT_NS = 5 * SECOND_NS;
   private static final long POLL_NS = 100 * MILLISECOND_NS;
+
+  private static final long PROMISE_EVERY_MS = 50;
 
   /** A lost settlement shows only at its hold's deadline. Runs of this length wait for the last. */
   private static final int LONG_RUN_SECONDS = 120;
@@ -56,10 +60,10 @@ public final class Part {
     this.log = log;
     this.teams = Team.all(workload);
     this.rules = Team.ruleNames(workload);
-    this.expectations = new Expectations(workload.warmupNs(), Stalls.of(workload));
+    this.expectations = new Expectations(workload.warmupNs(), Stalls.of(workload), Churn.hostLossesNs(workload));
     this.stragglers =
         workload.has(Profile.STRAGGLERS)
-            ? new Stragglers(workload, index, target.destination())
+            ? new Stragglers(workload, index, target)
             : null;
     Fleet.Starter starter = stragglers == null ? target::source : stragglers::source;
     if (index == 0) {
@@ -68,9 +72,18 @@ public final class Part {
     for (int i = 0; i < workload.playersPerPart(); i++) {
       fleets.add(new Fleet(workload, teams, playerNumber(i), starter));
       sources.addAll(fleets.getLast().sources());
+      keepPromising(fleets.getLast().clock);
     }
     if (!awaitAll(sources.stream().map(Source::connected).toList())) {
       throw new CannotStart("not every source could connect: " + problem());
+    }
+  }
+
+  private static void keepPromising(@Nullable ProducerClock clock) {
+    if (clock != null) {
+      var _ =
+          Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+              .scheduleAtFixedRate(clock::promise, 0, PROMISE_EVERY_MS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -79,6 +92,7 @@ public final class Part {
     Duration untilStart = Duration.between(Instant.now(), start);
     startNanos = System.nanoTime() + untilStart.toNanos();
     clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
+    expectations.startAt(clusterStartNs);
     List<Player> players = new ArrayList<>();
     List<CompletableFuture<Void>> playing = new ArrayList<>();
     long judgedNs;
@@ -88,7 +102,7 @@ public final class Part {
       for (int i = 0; i < fleets.size(); i++) {
         Ids ids = new Ids(start.toEpochMilli() + workload.seed(), index, workload.parts());
         Player player =
-            new Player(workload, playerNumber(i), fleets.get(i), teams, ids, expectations);
+            new Player(workload, playerNumber(i), fleets.get(i), teams, ids, expectations, target, log);
         players.add(player);
         playing.add(inBackground("player-" + i, () -> player.play(startNanos, clusterStartNs)));
       }
@@ -104,6 +118,7 @@ public final class Part {
       if (stragglers != null) {
         stragglers.finish();
       }
+      players.forEach(Player::finish);
       closeSources();
       judgedNs = awaitVerdicts(players, subscriber);
     }

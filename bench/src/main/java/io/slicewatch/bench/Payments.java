@@ -1,6 +1,7 @@
 package io.slicewatch.bench;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
@@ -18,6 +19,8 @@ final class Payments {
   private long emitted;
   private long dropped;
   private long latestNs;
+  private boolean timesNext;
+  private long earliestNs;
 
   Payments(
       Workload workload,
@@ -65,6 +68,18 @@ final class Payments {
   /** Whether the clock is past a time by more than any two clocks' bounds could explain. */
   boolean isWellPast(long timeNs) {
     return clusterTimeNs() - timeNs > SAFE_SPACING_NS;
+  }
+
+  /** Plays one event, and tells when it was by the clock of its own source. */
+  Moment timed(LongSupplier event) {
+    timesNext = true;
+    long tag = event.getAsLong();
+    return new Moment(earliestNs, tag);
+  }
+
+  /** Whether a step at this time could race with one at the other. */
+  boolean couldRace(long earlierNs, long laterNs) {
+    return fleet.clock != null && laterNs - earlierNs < ProducerClock.ORDERED_NS;
   }
 
   /** No event so far is later than this. */
@@ -145,7 +160,12 @@ final class Payments {
 
   private long emit(Source event, long afterNs) {
     emitted++;
-    if (!event.emit(afterNs)) {
+    ProducerClock clock = fleet.clock;
+    if (timesNext) {
+      earliestNs = clock == null ? event.clusterTimeNs() : clusterTimeNs();
+      timesNext = false;
+    }
+    if (!(clock == null ? event.emit(afterNs) : clock.emit(event))) {
       dropped++;
     }
     long timeNs = event.tag();

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Plants violations of every kind, and accounts that close. Each story keeps seconds away from any
- * deadline that it does not mean to miss, and is tagged step to step, so that no verdict hangs on a
+ * deadline that it does not mean to miss, and is tagged step to step or spaced beyond the clocks' bounds, so that no verdict hangs on a
  * race.
  */
 final class Planter {
@@ -27,6 +27,7 @@ final class Planter {
   private final Expectations expectations;
   private final RandomGenerator random;
   private final double meanPauseNs;
+  private final long leastStepNs;
   private long nextNs;
 
   Planter(
@@ -46,6 +47,7 @@ final class Planter {
             STORIES_PER_SECOND,
             Math.max(workload.rate() * MAX_STORIES_PER_EVENT, Math.min(2, workload.rate() / 10.0)));
     this.meanPauseNs = SECOND_NS * workload.players() / perSecond;
+    this.leastStepNs = (workload.has(Profile.UNTAGGED) ? 200 : 50) * MILLISECOND_NS;
     this.nextNs = pause();
   }
 
@@ -53,7 +55,7 @@ final class Planter {
   void plantUntil(long nowNs) {
     for (; nextNs <= nowNs; nextNs += pause()) {
       long roomNs = Math.min(20 * SECOND_NS, workload.endNs() - nextNs);
-      if (roomNs < SECOND_NS / 2) {
+      if (roomNs < 10 * leastStepNs) {
         continue;
       }
       if (random.nextDouble() < CLOSING_SHARE) {
@@ -153,7 +155,7 @@ final class Planter {
     long secondNs = firstNs + within(stepNs);
     long thirdNs = secondNs + within(stepNs);
     int kind = random.nextInt(4);
-    script.at(atNs, _ -> story.hold(hold));
+    script.at(atNs, _ -> story.aside(() -> story.hold(hold)));
     script.at(atNs, _ -> story.hold(hold + 1));
     script.at(firstNs, _ -> story.aside(() -> story.release(hold)));
     if (kind == 0 && roomNs >= 16 * SECOND_NS) {
@@ -209,7 +211,7 @@ final class Planter {
   }
 
   private long within(long limitNs) {
-    return random.nextLong(50 * MILLISECOND_NS, limitNs);
+    return random.nextLong(leastStepNs, limitNs);
   }
 
   private long pause() {

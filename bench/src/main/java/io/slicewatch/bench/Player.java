@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's share of the load, in an open loop.
@@ -38,6 +40,7 @@ final class Player {
 
   private final Planter planter;
   private final Crowds crowds;
+  private final @Nullable Churn churn;
   private volatile long maxLagNs;
 
   Player(
@@ -46,7 +49,9 @@ final class Player {
       Fleet fleet,
       List<Team> teams,
       Ids ids,
-      Expectations expectations) {
+      Expectations expectations,
+      Target target,
+      Consumer<String> log) {
     this.workload = workload;
     this.index = index;
     this.random = new SplittableRandom(Ids.mix(workload.seed()) + index).split();
@@ -54,6 +59,10 @@ final class Player {
     this.accounts = new Accounts(workload);
     this.planter = new Planter(workload, script, payments, expectations, random);
     this.crowds = new Crowds(workload, script, payments, expectations);
+    this.churn =
+        workload.has(Profile.CHURN)
+            ? new Churn(workload, script, fleet, target, expectations, random, log)
+            : null;
   }
 
   /** The furthest that it has been behind its plan. */
@@ -83,6 +92,9 @@ final class Player {
     if (workload.has(Profile.TIMERS)) {
       crowds.leases(clusterStartNs, random);
     }
+    if (churn != null) {
+      churn.plan(index);
+    }
     long endNs = workload.endNs();
     double slotNs = 0;
     while (slotNs < endNs || open.size() + script.stepsLeft() > 0) {
@@ -102,6 +114,13 @@ final class Player {
     }
     if (workload.hasAudit()) {
       payments.audit(workload.players());
+    }
+  }
+
+  /** Waits for what the run's faults have left to do. */
+  void finish() {
+    if (churn != null) {
+      churn.finish();
     }
   }
 

@@ -16,6 +16,12 @@ public enum Profile {
   MANY_RULES,
   /** The rate is multiplied in the middle of the run, and events may be dropped. */
   OVERLOAD,
+  /** A process is killed every 2 s, and a host is lost with its spools every minute. */
+  CHURN,
+  /** Events have no causal tags, and their own times, which may be wrong by 50 ms. */
+  UNTAGGED,
+  /** The sources of a load process share one sender, and so its directory and its clock. */
+  SHARED_SENDER,
   /** Every account is equally likely. */
   EVEN,
   /** There is no running total. */

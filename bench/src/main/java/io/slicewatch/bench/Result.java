@@ -56,12 +56,12 @@ public record Result(Workload workload, Tally tally) {
     check(failures, tally.get(Count.MISSING_ALERTS), "alerts never came");
     check(
         failures,
-        tally.get(Count.EMITTED) - tally.get(Count.ACCEPTED) - tally.get(Count.REFUSED),
+        tally.get(Count.EMITTED) - tally.get(Count.ACCEPTED) - tally.get(Count.REFUSED) - tally.get(Count.LOST_WITH_HOSTS),
         "events were never answered for");
     check(failures, lossAllowed ? 0 : tally.get(Count.REFUSED), "events were dropped or refused");
     check(
         failures,
-        tally.get(Count.REFUSED) > 0 ? 0 : tally.get(Count.INCONCLUSIVE),
+        tally.get(Count.REFUSED) > 0 ? 0 : tally.get(Count.UNEXPLAINED),
         "verdicts were inconclusive though nothing was lost");
     return failures;
   }
@@ -124,6 +124,13 @@ public record Result(Workload workload, Tally tally) {
         .sorted()
         .map(Profile::toString)
         .forEach(json.putArray("profiles")::add);
+    if (workload.has(Profile.CHURN)) {
+      long fresh = tally.get(Count.FRESH_ALERTS);
+      json.put("lost_with_hosts", tally.get(Count.LOST_WITH_HOSTS));
+      json.put(
+          "fresh_conclusive_share",
+          fresh == 0 ? 1 : rounded(ratio(fresh, fresh + tally.get(Count.FRESH_SUSPECTS))));
+    }
     if (workload.has(Profile.FANOUT)) {
       json.put("fanout_holds", Crowds.fanoutHolds(workload));
     }

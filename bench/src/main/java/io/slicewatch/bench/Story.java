@@ -24,7 +24,11 @@ final class Story {
   /** As text, which keeps its proof however many other tags the process takes meanwhile. */
   private String lastStepTag = "";
 
+  private long lastStepNs;
   private boolean damaged;
+
+  /** Whether a late player has left two untagged steps closer than their bounds can order. */
+  private boolean raced;
 
   /** A story whose first event is planned for {@code fromNs} in the run. */
   Story(Payments payments, Expectations expectations, long account, long fromNs) {
@@ -63,8 +67,12 @@ final class Story {
   /** Plays an event that follows the last step, but that the next step does not follow. */
   void aside(Runnable event) {
     String tag = lastStepTag;
+    long stepNs = lastStepNs;
+    boolean hadRaced = raced;
     event.run();
     lastStepTag = tag;
+    lastStepNs = stepNs;
+    raced = hadRaced;
   }
 
   String ofHold(long hold) {
@@ -90,6 +98,9 @@ final class Story {
     if (damaged) {
       violation.excuse();
     }
+    if (raced) {
+      violation.allowSuspect();
+    }
   }
 
   private long after() {
@@ -99,13 +110,14 @@ final class Story {
   /** Once an event of the story is dropped, its violations may be reported or not. */
   private Moment played(LongSupplier emit) {
     long droppedBefore = payments.dropped();
-    long earliestNs = payments.clusterTimeNs();
-    long latestNs = emit.getAsLong();
-    lastStepTag = CausalTag.format(latestNs);
+    Moment moment = payments.timed(emit);
+    lastStepTag = CausalTag.format(moment.latestNs());
+    raced |= payments.couldRace(lastStepNs, moment.earliestNs());
+    lastStepNs = moment.latestNs();
     if (payments.dropped() > droppedBefore && !damaged) {
       damaged = true;
       expected.forEach(Expectations.Expected::excuse);
     }
-    return new Moment(earliestNs, latestNs);
+    return moment;
   }
 }

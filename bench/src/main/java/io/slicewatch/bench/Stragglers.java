@@ -3,11 +3,8 @@ package io.slicewatch.bench;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
 import io.slicewatch.emitter.Credentials;
-import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.emitter.host.Destination;
-import io.slicewatch.emitter.host.HostSenders;
-import io.slicewatch.emitter.sender.Sender;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,34 +29,30 @@ final class Stragglers {
   private static final long RESTART_EVERY_NS = 3 * SECOND_NS;
   private static final long VICTIM_LIFE_NS = 8 * SECOND_NS;
 
-  private record Member(String name, List<EventType> types, EmitterSource source) {}
-
   private final Workload workload;
   private final int part;
+  private final Target target;
   private final Destination destination;
-  private final StallingPlatform platform;
-  private final Sender sender;
   private final SplittableRandom random;
-  private final List<Member> members = new ArrayList<>();
-  private final Map<Stalls.Service, List<Member>> services = new EnumMap<>(Stalls.Service.class);
+  private final List<EmitterSource> members = new ArrayList<>();
+  private final Map<Stalls.Service, List<EmitterSource>> services = new EnumMap<>(Stalls.Service.class);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final List<CompletableFuture<?>> mischief = new ArrayList<>();
 
-  Stragglers(Workload workload, int part, Destination destination) {
+  Stragglers(Workload workload, int part, Target target) {
     this.workload = workload;
     this.part = part;
-    this.destination = destination;
-    this.platform = new StallingPlatform(HostSenders.of(destination).platform());
-    this.sender = new Sender(platform, destination.seeds());
+    this.target = target;
+    this.destination = target.destination();
     this.random = new SplittableRandom(workload.seed() + part + 1);
   }
 
   Source source(String name, List<EventType> types) {
-    Member member = new Member(name, types, new EmitterSource(start(name, types)));
+    EmitterSource member = EmitterSource.of(target.source(name, types));
     members.add(member);
     services.computeIfAbsent(serviceOf(types), _ -> new ArrayList<>()).add(member);
-    return member.source();
+    return member;
   }
 
   private static Stalls.Service serviceOf(List<EventType> types) {
@@ -68,10 +61,6 @@ final class Stragglers {
       return Stalls.Service.HOLDING;
     }
     return first.startsWith("capture") ? Stalls.Service.SETTLING : Stalls.Service.CLOSING;
-  }
-
-  private Emitter start(String name, List<EventType> types) {
-    return Emitter.builder(name).declare(types).start(sender);
   }
 
   /** Schedules everything for a run that starts at this reading of the host's clock. */
@@ -83,16 +72,13 @@ final class Stragglers {
                 .thenApply(_ -> startVictim())
                 .thenAcceptBoth(at(startNanos + stall.fromNs()), (victim, _) -> kill(victim)));
       } else if (stall.part() == part) {
-        String name = any(services.getOrDefault(stall.service(), members)).name();
-        mischief.add(at(startNanos + stall.fromNs()).thenRun(() -> begin(stall, name, log)));
+        EmitterSource source = any(services.getOrDefault(stall.service(), members));
+        mischief.add(at(startNanos + stall.fromNs()).thenRun(() -> begin(stall, source, log)));
       }
     }
     long stepNs = RESTART_EVERY_NS * workload.parts();
     for (long atNs = RESTART_EVERY_NS * part; atNs < workload.endNs() - SECOND_NS; atNs += stepNs) {
-      Member member = any(members);
-      mischief.add(
-          at(startNanos + atNs)
-              .thenRun(() -> member.source().restartAs(start(member.name(), member.types()))));
+      mischief.add(at(startNanos + atNs).thenRun(any(members)::restart));
     }
   }
 
@@ -102,14 +88,14 @@ final class Stragglers {
     timer.shutdown();
   }
 
-  private void begin(Stalls.Stall stall, String name, Consumer<String> log) {
-    platform.stall(name, stall.cause().lengthNs);
+  private static void begin(Stalls.Stall stall, EmitterSource source, Consumer<String> log) {
+    source.newest().stall(stall.cause().lengthNs);
     if (stall.cause() == Stalls.Cause.CUT_OFF) {
-      log.accept("%4d s  cutting off %s".formatted(stall.fromNs() / SECOND_NS, name));
+      log.accept("%4d s  cutting off %s".formatted(stall.fromNs() / SECOND_NS, source.name()));
     }
   }
 
-  private Member any(List<Member> among) {
+  private EmitterSource any(List<EmitterSource> among) {
     return among.get(random.nextInt(among.size()));
   }
 

@@ -106,7 +106,11 @@ final class Subscriber implements AutoCloseable {
           arrivedNs);
     } else {
       boolean suspect = verdict.path("suspect").asBoolean(false);
-      expectations.inconclusive(rule, binding, suspect, verdict.path("reason").asString(""));
+      expectations.inconclusive(
+          new Expectations.Identity(rule, binding, verdict.path("message").asString("")),
+          timeNs,
+          suspect,
+          verdict.path("reason").asString(""));
     }
   }
 }

@@ -34,6 +34,13 @@ public final class Tally {
     HELD_BACK_ALERTS,
     INCONCLUSIVE,
     SUSPECTS,
+    /** Inconclusive verdicts that no lost host and no race accounts for. */
+    UNEXPLAINED,
+    /** Events that a lost host had no answer for. The cluster may have some of them. */
+    LOST_WITH_HOSTS,
+    /** Planted on holds that were minted well after a host's death, and before the next. */
+    FRESH_ALERTS,
+    FRESH_SUSPECTS,
     EMITTER_CPU_MS,
     EMITTER_MEMORY_BYTES,
     MEASURED_EVENTS,

@@ -3,6 +3,7 @@ package io.slicewatch.bench;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.emitter.host.Destination;
 import java.util.List;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster under test, as any client sees it. */
@@ -17,8 +18,13 @@ public interface Target {
   /** Starts to connect a source that emits these types. */
   Source source(String name, List<EventType> types);
 
-  /** Where real emitters send, for a profile that must come between them and their sockets. */
+  /** Where real emitters send, for a profile that starts processes. */
   default Destination destination() {
+    throw new UnsupportedOperationException("this target takes no Slicewatch emitters");
+  }
+
+  /** Declares the silent sources of these names dead, and returns the names that had one. */
+  default List<String> retire(Set<String> names) {
     throw new UnsupportedOperationException("this target takes no Slicewatch emitters");
   }
 

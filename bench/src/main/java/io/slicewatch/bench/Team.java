@@ -32,6 +32,9 @@ record Team(
   /** No account's real total comes near this. */
   static final long LIMIT = 1_000_000_000_000_000L;
 
+  /** The message of the audit at the end, when an account's events were not all applied once. */
+  static final String WRONG_TOTAL = "the total is not what was sent";
+
   private static final int MANY = 300;
 
   private static final String HOLD_RULES =
@@ -91,7 +94,7 @@ record Team(
   private static final String AUDIT_LINES =
       """
       on audit$ if audits + 1 < players set total = total - amount, audits = audits + 1
-                      on audit$ if total != amount fail "the total is not what was sent" -> done
+                      on audit$ if total != amount fail "WRONG" -> done
                       on audit$ -> done\
       """;
 
@@ -131,6 +134,11 @@ record Team(
     for (Team team : all(workload)) {
       List.of(team.hold, team.capture, team.release, team.close, team.reopen)
           .forEach(type -> declare(type, text));
+      if (workload.has(Profile.CHURN)) {
+        // A hold mints its ID, so a host that was lost before cannot have named it.
+        int key = text.indexOf("hold: key", text.lastIndexOf("event hold" + team.suffix));
+        text.insert(key + "hold: ".length(), "new ");
+      }
       StringBuilder rules =
           new StringBuilder(
               HOLD_RULES.replace(
@@ -139,7 +147,7 @@ record Team(
         rules.append(
             TOTAL_RULE
                 .replace("LIMIT", Long.toString(LIMIT))
-                .replace("AUDIT", workload.hasAudit() ? AUDIT_LINES : ""));
+                .replace("AUDIT", workload.hasAudit() ? AUDIT_LINES.replace("WRONG", WRONG_TOTAL) : ""));
       }
       for (int i = 1; workload.has(Profile.MANY_RULES) && i <= 5; i++) {
         rules.append(ACCOUNT_RULE.replace("MINUTES", Integer.toString(i)));

@@ -1,5 +1,6 @@
 package io.slicewatch.bench;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -28,8 +29,12 @@ public record Workload(
   static final long SECOND_NS = 1_000_000_000L;
   static final long MILLISECOND_NS = 1_000_000L;
 
-  /** A source takes a socket and a spool, and many systems allow a process 20,000 open files. */
-  private static final int SOURCES_PER_PART = 8_000;
+  /** In a failover a source has several sockets, and many systems allow a process 20,000. */
+  private static final int SOURCES_PER_PART = 4_000;
+
+  /** Each of these decides what kind of emitter a source is. */
+  private static final List<Profile> KINDS_OF_SOURCE =
+      List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.UNTAGGED, Profile.SHARED_SENDER);
 
   private static final int EVENTS_PER_SECOND_PER_PLAYER = 300_000;
 
@@ -72,6 +77,9 @@ public record Workload(
     if (sources < parts) {
       throw new IllegalArgumentException("each part needs at least one source");
     }
+    if (KINDS_OF_SOURCE.stream().filter(profiles::contains).count() > 1) {
+      throw new IllegalArgumentException("a run has at most one of the profiles " + KINDS_OF_SOURCE);
+    }
   }
 
   /** The fewest processes that can hold this many sources. */
@@ -81,6 +89,10 @@ public record Workload(
 
   boolean has(Profile profile) {
     return profiles.contains(profile);
+  }
+
+  boolean hasSourceFaults() {
+    return has(Profile.STRAGGLERS) || has(Profile.CHURN);
   }
 
   boolean hasTotal() {

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class ExpectationsTest {
   private static final Identity PLANTED = new Identity("rule", "hold=a", "broken");
 
-  private final Expectations expectations = new Expectations(0, Stalls.NONE);
+  private static final long LOSS_NS = 20 * Workload.SECOND_NS;
+
+  private final Expectations expectations = new Expectations(0, Stalls.NONE, List.of(LOSS_NS));
 
   private List<String> failures() {
     return failures(Long.MAX_VALUE);
@@ -87,7 +89,24 @@ class ExpectationsTest {
 
   @Test
   void inconclusiveFailsARunThatLostNothing() {
-    expectations.inconclusive("rule", "hold=a", false, "a gap");
+    expectations.inconclusive(PLANTED, 15, true, "a gap");
+    assertThat(failures()).containsExactly("1 verdicts were inconclusive though nothing was lost");
+  }
+
+  @Test
+  void afterAHostIsLostAPlantedViolationMustStillBeASuspect() {
+    expectations.inconclusive(new Identity("rule", "", ""), LOSS_NS, false, "a gap");
+    assertThat(failures()).containsExactly("1 alerts never came");
+    expectations.inconclusive(PLANTED, LOSS_NS, true, "a gap");
+    assertThat(failures()).isEmpty();
+  }
+
+  @Test
+  void aLostHostAccountsOnlyForTheKeysOfItsUnansweredEvents() {
+    expectations.lostWithHost(0, List.of("hold=a", "hold=b"));
+    expectations.inconclusive(new Identity("rule", "hold=b", "broken"), LOSS_NS, true, "a gap");
+    assertThat(failures()).isEmpty();
+    expectations.inconclusive(new Identity("rule", "hold=c", "broken"), LOSS_NS, true, "a gap");
     assertThat(failures()).containsExactly("1 verdicts were inconclusive though nothing was lost");
   }
 }

@@ -29,7 +29,7 @@ class PlanterTest {
     Fleet fleet = new Fleet(workload, teams, 0, (_, _) -> new Recording());
     Payments payments = new Payments(workload, fleet, teams, new Ids(1, 0, 1), random, 0);
     Script script = new Script();
-    new Planter(workload, script, payments, new Expectations(0, Stalls.NONE), random)
+    new Planter(workload, script, payments, new Expectations(0, Stalls.NONE, List.of()), random)
         .plantUntil(workload.endNs());
     for (long nowNs = 0; script.stepsLeft() > 0; nowNs += MILLISECOND_NS) {
       clockNs += MILLISECOND_NS;

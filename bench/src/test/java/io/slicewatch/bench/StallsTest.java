@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.bench.Stalls.Cause;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,7 @@ class StallsTest {
 
   @Test
   void anAlertThatNoStallExcusesIsNotExcusedByComingLate() {
-    Expectations expectations = new Expectations(0, stalls);
+    Expectations expectations = new Expectations(0, stalls, List.of());
     Expectations.Identity planted =
         new Expectations.Identity("hold_settled_once", "hold=a", "late");
     // Settlements are cut off from 80 s to 100 s.

@@ -107,7 +107,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--parts",
       paramLabel = "N",
-      description = "Load processes. Default: one for each 8,000 sources.")
+      description = "Load processes. Default: one for each 4,000 sources.")
   @Nullable Integer parts;
 
   @Option(
@@ -219,7 +219,7 @@ final class BenchCommand implements Callable<Integer> {
       return new Part(
           workload,
           index,
-          new BenchTarget(endpoints, credentials),
+          new BenchTarget(workload, endpoints, credentials),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));

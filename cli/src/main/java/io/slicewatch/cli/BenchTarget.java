@@ -1,15 +1,15 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.bench.EmitterSource;
+import io.slicewatch.bench.Launcher;
 import io.slicewatch.bench.Source;
 import io.slicewatch.bench.Target;
-import io.slicewatch.emitter.Emitter;
-import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.bench.Workload;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.emitter.host.Destination;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,27 +17,32 @@ import tools.jackson.databind.JsonNode;
 final class BenchTarget implements Target {
   private static final int WAIT_MS = 500;
 
-  private final List<String> endpoints;
-  private final @Nullable Path credentials;
+  private final Destination destination;
+  private final Launcher launcher;
   private final ClusterClient control;
   private final VerdictPages following;
 
-  BenchTarget(List<String> endpoints, @Nullable Path credentials) {
-    this.endpoints = endpoints;
-    this.credentials = credentials;
+  BenchTarget(Workload workload, List<String> endpoints, @Nullable Path credentials) {
+    this.destination = Destination.of(String.join(",", endpoints), credentials, null);
+    this.launcher = new Launcher(workload, destination);
     this.control = new ClusterClient(endpoints, credentials);
     this.following = new VerdictPages(new ClusterClient(endpoints, credentials), null, false);
   }
 
   @Override
   public Source source(String name, List<EventType> types) {
-    EmitterBuilder builder = Emitter.builder(name).declare(types).credentials(credentials);
-    return new EmitterSource(builder.cluster(String.join(",", endpoints)).start());
+    return launcher.source(name, types);
   }
 
   @Override
   public Destination destination() {
-    return Destination.of(String.join(",", endpoints), credentials, null);
+    return destination;
+  }
+
+  @Override
+  public List<String> retire(Set<String> names) {
+    JsonNode answer = control.call("POST", "/v1/sources/retire", Map.of("names", names));
+    return answer.path("retired").valueStream().map(JsonNode::asString).toList();
   }
 
   @Override

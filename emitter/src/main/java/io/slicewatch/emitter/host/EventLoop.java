@@ -32,12 +32,12 @@ final class EventLoop {
   /** Every connection reads into this, and keeps only what is left of an unfinished frame. */
   final ByteBuffer readBuffer = ByteBuffer.allocate(64 << 10);
 
-  final HandshakeGate handshakes = new HandshakeGate();
   final LocalPorts ports = new LocalPorts();
   final Selector selector;
   private final long startNs = System.nanoTime();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Signal> signals = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isAnyRaised = new AtomicBoolean();
   private final List<Runnable> recoveries = new CopyOnWriteArrayList<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
@@ -71,6 +71,7 @@ final class EventLoop {
     signals.add(new Signal(raised, task));
     return () -> {
       if (raised.compareAndSet(false, true)) {
+        isAnyRaised.set(true);
         selector.wakeup();
       }
     };
@@ -139,10 +140,8 @@ final class EventLoop {
       selector.select(this::ready, waitNs / 1_000_000 + 1);
     }
     finishTask();
-    for (Signal signal : signals) {
-      if (signal.raised().getAndSet(false)) {
-        perform(signal.task());
-      }
+    if (isAnyRaised.getAndSet(false)) {
+      performSignals();
     }
     long untilNs = elapsedNs() + TASKS_NS;
     for (int i = 0; i < BATCH && !tasks.isEmpty() && (i == 0 || elapsedNs() < untilNs); i++) {
@@ -151,6 +150,16 @@ final class EventLoop {
     long nowNs = elapsedNs();
     for (int i = 0; i < BATCH && !timers.isEmpty() && timers.element().dueNs() <= nowNs; i++) {
       perform(timers.remove().task());
+    }
+  }
+
+  private void performSignals() {
+    for (Signal signal : signals) {
+      if (signal.raised().get() && signal.raised().getAndSet(false)) {
+        // If this task fails, the signals after it are looked at in the next turn.
+        isAnyRaised.set(true);
+        perform(signal.task());
+      }
     }
   }
 

@@ -23,6 +23,7 @@ final class HostPlatform implements Platform {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final EventLoop loop;
+  private final HandshakeGate handshakes = new HandshakeGate();
   private final SpoolFiles spools;
   private final Supplier<@Nullable Credentials> credentials;
   private final NodesUser nodesUser;
@@ -112,7 +113,7 @@ final class HostPlatform implements Platform {
   @Override
   public Connection connect(String address, int lane, Listener listener) {
     TcpConnection connection =
-        new TcpConnection(loop, credentials.get(), nodesUser, lane, listener);
+        new TcpConnection(loop, handshakes, credentials.get(), nodesUser, lane, listener);
     connection.connect(address);
     return connection;
   }

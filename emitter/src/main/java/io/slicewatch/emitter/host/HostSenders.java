@@ -1,6 +1,7 @@
 package io.slicewatch.emitter.host;
 
 import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,14 @@ public final class HostSenders {
       adopt(sender, destination, ADOPTION_INTERVAL, message -> {});
     }
     return sender;
+  }
+
+  /**
+   * For a load generator: makes platforms whose senders share only this process's thread. Each
+   * finds its lane, reads the time and reconnects as a process of its own would.
+   */
+  public static Supplier<Platform> separatePlatforms(Destination destination) {
+    return platforms(destination, credentialsOf(destination));
   }
 
   /** Adopts spools and does nothing else. */
@@ -61,10 +70,14 @@ public final class HostSenders {
 
   private static Sender newSender(
       Destination destination, Supplier<@Nullable Credentials> credentials) {
-    return new Sender(
-        new HostPlatform(
-            LOOP, spoolsOf(destination), credentials, new NodesUser(destination.seeds())),
-        destination.seeds());
+    return new Sender(platforms(destination, credentials).get(), destination.seeds());
+  }
+
+  private static Supplier<Platform> platforms(
+      Destination destination, Supplier<@Nullable Credentials> credentials) {
+    SpoolFiles spools = spoolsOf(destination);
+    NodesUser nodesUser = new NodesUser(destination.seeds());
+    return () -> new HostPlatform(LOOP, spools, credentials, nodesUser);
   }
 
   private static Supplier<@Nullable Credentials> credentialsOf(Destination destination) {

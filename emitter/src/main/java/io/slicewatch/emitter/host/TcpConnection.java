@@ -32,6 +32,7 @@ final class TcpConnection implements Platform.Connection {
   private static final Executor LOOKUPS = Helpers.pool("slicewatch-dns", 4);
 
   private final EventLoop loop;
+  private final HandshakeGate gate;
   private final Platform.Listener listener;
   private final @Nullable Credentials credentials;
   private final NodesUser nodesUser;
@@ -54,11 +55,13 @@ final class TcpConnection implements Platform.Connection {
 
   TcpConnection(
       EventLoop loop,
+      HandshakeGate gate,
       @Nullable Credentials credentials,
       NodesUser nodesUser,
       int lane,
       Platform.Listener listener) {
     this.loop = loop;
+    this.gate = gate;
     this.listener = listener;
     this.credentials = credentials;
     this.nodesUser = nodesUser;
@@ -76,8 +79,8 @@ final class TcpConnection implements Platform.Connection {
   void connect(String address) {
     Runnable start = () -> loop.execute(() -> guarded(() -> lookUp(Destination.parse(address))));
     if (takesTurns) {
-      leaveGate = () -> loop.handshakes.leave(address, start);
-      loop.handshakes.enter(address, start);
+      leaveGate = () -> gate.leave(address, start);
+      gate.enter(address, start);
     } else {
       start.run();
     }

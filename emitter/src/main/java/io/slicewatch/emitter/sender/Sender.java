@@ -28,6 +28,11 @@ public final class Sender {
   private static final long DIRECTORY_FRESH_NS = 5_000_000_000L;
   private static final long DIRECTORY_STALE_NS = 30_000_000_000L;
 
+  /** Senders on one thread share this, since a load generator has thousands of them. */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(
+          () -> new byte[DataFrame.HEADER_BYTES + Outbox.MAX_BLOCK_BYTES + DataFrame.TRAILER_BYTES]);
+
   private final Platform platform;
   private final List<String> seeds;
   private final ClusterTime time;
@@ -39,8 +44,6 @@ public final class Sender {
   private final Set<Session> withoutLane = new LinkedHashSet<>();
   private final Map<Integer, LaneConnection> sharedConnections = new HashMap<>();
   private final DataFrame frame = new DataFrame();
-  private final byte[] scratch =
-      new byte[DataFrame.HEADER_BYTES + Outbox.MAX_BLOCK_BYTES + DataFrame.TRAILER_BYTES];
   private long directoryHeardNs;
   private boolean placing;
 
@@ -313,7 +316,7 @@ public final class Sender {
 
   /** Returns the one buffer in which all sessions build their frames. */
   byte[] scratch() {
-    return scratch;
+    return SCRATCH.get();
   }
 
   DataFrame frame() {
