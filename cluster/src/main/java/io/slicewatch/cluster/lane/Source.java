@@ -49,6 +49,9 @@ final class Source {
   /** See {@link Note.Returned}. */
   boolean isBack;
 
+  /** See {@link Note.BackWithoutNews}. */
+  boolean isBackWithoutNews;
+
   /** Whether it is a bridge that waits for a successor. */
   boolean isPaused;
 
@@ -71,13 +74,19 @@ final class Source {
   /** If it followed another bridge, the promise that it must better to have got any further. */
   long inheritedPromiseNs = Long.MIN_VALUE;
 
-  /** When the first successor that has got no further was heard, as {@link #heardAtNs} counts. */
+  /**
+   * When the first successor that has got no further was heard, or the lane last held one back, as
+   * {@link #heardAtNs} counts.
+   */
   long inheritedAtNs;
 
   /**
    * If it inherited a silence: its events and promises up to this time only repeat earlier ones.
    */
   long repeatsUntilNs = Long.MIN_VALUE;
+
+  /** Its {@link #lastNs} when that last rose by enough to be a sign of life. */
+  long sentUntilNs = Long.MIN_VALUE;
 
   /** Like {@link #heardAtNs}, but with the signs of life that were too far behind to count. */
   long activeAtNs = Long.MIN_VALUE / 2;
@@ -106,9 +115,6 @@ final class Source {
   /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
   long missingFromNs;
 
-  /** It was retired, and has said hello in this term, but has sent no frame since. */
-  boolean isBackWithoutNews;
-
   /**
    * If the lane has lost its end while it awaited this source: how far shards had judged. What it
    * sends from before then was judged, or lies in a gap already, so it is refused and is no news.
@@ -117,6 +123,12 @@ final class Source {
 
   /** For a part of a post: its events are later than this, however wide their bounds. */
   long happenedAfterNs;
+
+  /** Its last promise from before a guess of the time, or 0. No clock gap of it starts earlier. */
+  long promiseBeforeGuessNs;
+
+  /** The end of the gap that was logged for its held records whose times are uncertain, or 0. */
+  long heldUnsureUntilNs;
 
   /** Whether the events that are passing can have overtaken none that was judged. */
   boolean overtakesNothing;

@@ -87,7 +87,8 @@ final class Tracker {
     boolean isStartNear = edges.isStartNear();
     boolean hasCases =
         cases.table.size() > 0 || isStartNear || (marker.isNeeded() && edges.races().hasAny());
-    if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
+    boolean holdsNone = cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
+    if (!hasCases && presumption.isExact() && holdsNone && !marker.hasMarks()) {
       return Interest.IDLE;
     }
     int index =
@@ -500,17 +501,13 @@ final class Tracker {
    * Whether nothing here can give a verdict, if the rule has no row. Only rows and cases fail, and
    * a replaced text gets no fresh one, unless from an event that an older gap has yet to give up.
    */
-  boolean holdsNothing(long cutNs, long expiredNs) {
+  boolean holdsNothing(long cutNs) {
     long drainFromNs = cases.shape().version.drainFromNs();
     boolean isOver =
         cutNs >= drainFromNs
             ? cases.table.size() == 0 && !timeline.hasOpenGapBefore(drainFromNs)
             : interest().isIdle() && !timeline.hasOpenGap();
-    return isOver && judge.heldBack.latestNs() <= expiredNs;
-  }
-
-  private boolean holdsNoBinding() {
-    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
+    return isOver && judge.heldBack.isEmpty();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
