@@ -115,8 +115,8 @@ final class Churn {
             reports.add(
                 lost.get(i)
                     .lose()
-                    .thenAccept(
-                        answered -> expectations.lostWithHost(kept - answered, its.from(answered))));
+                    .thenAccept(answered ->
+                        expectations.lostWithHost(kept - answered, its.from(answered))));
           }
           List<String> names = victims.stream().map(EmitterSource::name).toList();
           log.accept("%4d s  a host is lost with %s".formatted(diedNs / SECOND_NS, names));
@@ -152,7 +152,8 @@ final class Churn {
   /** Takes sources out of the draw until they have been replaced. */
   private List<EmitterSource> draw(int count) {
     Collections.shuffle(unharmed, random);
-    List<EmitterSource> last = unharmed.subList(Math.max(0, unharmed.size() - count), unharmed.size());
+    List<EmitterSource> last =
+        unharmed.subList(Math.max(0, unharmed.size() - count), unharmed.size());
     List<EmitterSource> drawn = List.copyOf(last);
     last.clear();
     return drawn;

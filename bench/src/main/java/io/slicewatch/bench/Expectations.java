@@ -189,7 +189,9 @@ final class Expectations {
     tally.add(Tally.Count.FRESH_ALERTS, freshAlerts);
     tally.add(
         Tally.Count.FRESH_SUSPECTS,
-        awaited.entrySet().stream().filter(each -> isFresh(each.getKey(), each.getValue())).count());
+        awaited.entrySet().stream()
+            .filter(each -> isFresh(each.getKey(), each.getValue()))
+            .count());
     latencies.forEach(tally::add);
   }
 

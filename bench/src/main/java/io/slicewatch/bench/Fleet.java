@@ -45,23 +45,23 @@ final class Fleet {
       settling = holding;
       closing = holding;
     } else {
-    int closers = Math.max(1, count / 100);
-    int holders = (count - closers) / 2;
-    holding =
-        new Pool(
-            start(holders, "auth", player, roles.subList(0, 1), teams, starter),
-            teams.size(),
-            rate);
-    settling =
-        new Pool(
-            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, starter),
-            teams.size(),
-            rate);
-    closing =
-        new Pool(
-            start(closers, "accounts", player, roles.subList(2, 3), teams, starter),
-            teams.size(),
-            0);
+      int closers = Math.max(1, count / 100);
+      int holders = (count - closers) / 2;
+      holding =
+          new Pool(
+              start(holders, "auth", player, roles.subList(0, 1), teams, starter),
+              teams.size(),
+              rate);
+      settling =
+          new Pool(
+              start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, starter),
+              teams.size(),
+              rate);
+      closing =
+          new Pool(
+              start(closers, "accounts", player, roles.subList(2, 3), teams, starter),
+              teams.size(),
+              0);
     }
     clock = workload.has(Profile.UNTAGGED) ? new ProducerClock(all) : null;
   }

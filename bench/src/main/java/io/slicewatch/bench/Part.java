@@ -60,11 +60,10 @@ public final class Part {
     this.log = log;
     this.teams = Team.all(workload);
     this.rules = Team.ruleNames(workload);
-    this.expectations = new Expectations(workload.warmupNs(), Stalls.of(workload), Churn.hostLossesNs(workload));
+    this.expectations =
+        new Expectations(workload.warmupNs(), Stalls.of(workload), Churn.hostLossesNs(workload));
     this.stragglers =
-        workload.has(Profile.STRAGGLERS)
-            ? new Stragglers(workload, index, target)
-            : null;
+        workload.has(Profile.STRAGGLERS) ? new Stragglers(workload, index, target) : null;
     Fleet.Starter starter = stragglers == null ? target::source : stragglers::source;
     if (index == 0) {
       target.applyRules(Team.rules(workload));
@@ -102,7 +101,8 @@ public final class Part {
       for (int i = 0; i < fleets.size(); i++) {
         Ids ids = new Ids(start.toEpochMilli() + workload.seed(), index, workload.parts());
         Player player =
-            new Player(workload, playerNumber(i), fleets.get(i), teams, ids, expectations, target, log);
+            new Player(
+                workload, playerNumber(i), fleets.get(i), teams, ids, expectations, target, log);
         players.add(player);
         playing.add(inBackground("player-" + i, () -> player.play(startNanos, clusterStartNs)));
       }

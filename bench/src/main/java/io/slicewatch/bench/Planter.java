@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Plants violations of every kind, and accounts that close. Each story keeps seconds away from any
- * deadline that it does not mean to miss, and is tagged step to step or spaced beyond the clocks' bounds, so that no verdict hangs on a
- * race.
+ * deadline that it does not mean to miss, and is tagged step to step or spaced beyond the clocks'
+ * bounds, so that no verdict hangs on a race.
  */
 final class Planter {
   private static final double STORIES_PER_SECOND = 100;

@@ -56,7 +56,10 @@ public record Result(Workload workload, Tally tally) {
     check(failures, tally.get(Count.MISSING_ALERTS), "alerts never came");
     check(
         failures,
-        tally.get(Count.EMITTED) - tally.get(Count.ACCEPTED) - tally.get(Count.REFUSED) - tally.get(Count.LOST_WITH_HOSTS),
+        tally.get(Count.EMITTED)
+            - tally.get(Count.ACCEPTED)
+            - tally.get(Count.REFUSED)
+            - tally.get(Count.LOST_WITH_HOSTS),
         "events were never answered for");
     check(failures, lossAllowed ? 0 : tally.get(Count.REFUSED), "events were dropped or refused");
     check(

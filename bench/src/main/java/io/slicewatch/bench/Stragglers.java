@@ -35,7 +35,8 @@ final class Stragglers {
   private final Destination destination;
   private final SplittableRandom random;
   private final List<EmitterSource> members = new ArrayList<>();
-  private final Map<Stalls.Service, List<EmitterSource>> services = new EnumMap<>(Stalls.Service.class);
+  private final Map<Stalls.Service, List<EmitterSource>> services =
+      new EnumMap<>(Stalls.Service.class);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final List<CompletableFuture<?>> mischief = new ArrayList<>();

@@ -147,7 +147,8 @@ record Team(
         rules.append(
             TOTAL_RULE
                 .replace("LIMIT", Long.toString(LIMIT))
-                .replace("AUDIT", workload.hasAudit() ? AUDIT_LINES.replace("WRONG", WRONG_TOTAL) : ""));
+                .replace(
+                    "AUDIT", workload.hasAudit() ? AUDIT_LINES.replace("WRONG", WRONG_TOTAL) : ""));
       }
       for (int i = 1; workload.has(Profile.MANY_RULES) && i <= 5; i++) {
         rules.append(ACCOUNT_RULE.replace("MINUTES", Integer.toString(i)));

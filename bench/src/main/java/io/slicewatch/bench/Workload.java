@@ -78,7 +78,8 @@ public record Workload(
       throw new IllegalArgumentException("each part needs at least one source");
     }
     if (KINDS_OF_SOURCE.stream().filter(profiles::contains).count() > 1) {
-      throw new IllegalArgumentException("a run has at most one of the profiles " + KINDS_OF_SOURCE);
+      throw new IllegalArgumentException(
+          "a run has at most one of the profiles " + KINDS_OF_SOURCE);
     }
   }
 

@@ -30,8 +30,8 @@ public final class Sender {
 
   /** Senders on one thread share this, since a load generator has thousands of them. */
   private static final ThreadLocal<byte[]> SCRATCH =
-      ThreadLocal.withInitial(
-          () -> new byte[DataFrame.HEADER_BYTES + Outbox.MAX_BLOCK_BYTES + DataFrame.TRAILER_BYTES]);
+      ThreadLocal.withInitial(() ->
+          new byte[DataFrame.HEADER_BYTES + Outbox.MAX_BLOCK_BYTES + DataFrame.TRAILER_BYTES]);
 
   private final Platform platform;
   private final List<String> seeds;
