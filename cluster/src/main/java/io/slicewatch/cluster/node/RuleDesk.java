@@ -144,10 +144,11 @@ public final class RuleDesk implements Actor {
     int newest = map.changes().getLast().number();
     Integer expected = apply.request.ifChange();
     if (expected != null && expected != newest) {
-      String why = "the newest change is %d, and if_change is %d. Read the rules again".formatted(newest, expected);
+      String why =
+          "the newest change is %d, and if_change is %d. Read the rules again"
+              .formatted(newest, expected);
       // A node whose map is behind cannot tell yet.
-      context.send(
-          apply.caller, new Reply.Refused(why, newest < expected));
+      context.send(apply.caller, new Reply.Refused(why, newest < expected));
       return;
     }
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
