@@ -130,7 +130,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [W20](W20-no-agent.md) | fixed | with no agent, `emit` said true for ever, and a clean trace was a violation |
 | [W21](W21-certain-violations-under-a-gap.md) | partly fixed | under a gap, certain violations of "never both" were only suspects |
 | [W22](W22-late-failures-reach-nobody.md) | fixed | a late event that broke a rule reached no destination |
-| [W23](W23-races-that-meet-other-doubt.md) | partly fixed | false violations where a race met a drop, an overflow or a stored time |
+| [W23](W23-races-that-meet-other-doubt.md) | fixed | false violations where a race met a drop, an overflow or a stored time |
 | [W24](W24-a-time-passed-for-a-proof.md) | fixed | a tag that was only a time passed for a proof |
 | [W25](W25-edits-that-need-fresh.md) | fixed | after an edit of a rule with parents, a key broke both texts with no verdict |
 | [W26](W26-a-containers-own-uptime.md) | fixed | a container's own uptime erased an outage |
@@ -272,7 +272,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N226](N226-cancelled-drain-waits-for-ever.md) | fixed | `node drain` waited for ever once its drain was cancelled |
 | [N227](N227-no-wait-for-twins-on-one-machine.md) | fixed | `status` listed no waits while both twins of a shard were on one machine |
 | [N228](N228-old-machine-locks-out-a-new-disk.md) | fixed | a replaced machine that kept restarting locked its successor out, once that had a new disk |
-| [N230](N230-overflow-in-a-race.md) | partly fixed | a failure that raced with an overflow was a violation |
+| [N230](N230-overflow-in-a-race.md) | fixed | a failure that raced with an overflow was a violation |
 | [N231](N231-shifted-time-stored.md) | fixed | a line that only an error in the time allowed stored a time that was off by twice as much |
 | [N238](N238-twins-differ-after-a-partly-late-event.md) | fixed | twins' doubt differed after an event that was late for a part of its bound |
 | [N250](N250-newcomer-late-after-a-guess.md) | fixed | a newcomer's events are refused as late after a guess of the time |
@@ -339,11 +339,11 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N421](N421-timeless-line-blinds-every-key.md) | fixed | one line that lacked its own time put every key in doubt |
 | [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
 | [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |
-| [N490](N490-time-comes-back-10-ms-behind.md) | partly fixed | cluster time once came back 10 ms behind after an outage |
+| [N490](N490-time-comes-back-10-ms-behind.md) | fixed | cluster time once came back 10 ms behind after an outage |
 | [N520](N520-scout-and-a-second-lost-host.md) | open | the scout reports a violation that the engine calls a suspect, under a silent gap |
 | [N600](N600-a-review-fired-a-hidden-timer.md) | fixed | a case's review fired a hidden timer that an event could have overtaken |
 | [N620](N620-check-misplaces-a-suspended-drop.md) | fixed | the simulator's check misplaces an event that a suspended source lost |
-| [N640](N640-repeating-timer-after-an-edit.md) | open | after an edit, a timer that fails again and again is reported only once more |
+| [N640](N640-repeating-timer-after-an-edit.md) | fixed | after an edit, a timer that fails again and again is reported only once more |
 | [N660](N660-restarting-bridge-holds-rules.md) | fixed | a bridge that kept restarting held its rules for ever, with no gap |
 | [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
 | [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
@@ -352,11 +352,11 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
 | [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
-| [N680](N680-children-without-an-agent.md) | partly fixed | with `cluster`, a child process lost its events, and the loss was no gap |
-| [N681](N681-edit-leaves-a-storm-running.md) | partly fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
+| [N680](N680-children-without-an-agent.md) | fixed | with `cluster`, a child process lost its events, and the loss was no gap |
+| [N681](N681-edit-leaves-a-storm-running.md) | fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
 | [N682](N682-agent-stopped-while-it-starts.md) | fixed | an agent that got SIGTERM while it started sent nothing |
-| [N683](N683-late-end-puts-off-a-timeout.md) | open | a late B withdraws a timeout that it had only put off |
-| [N684](N684-cut-off-node-restarts.md) | open | a node without a lease that restarts while it is cut off forgets the posts that it turned away |
+| [N683](N683-late-end-puts-off-a-timeout.md) | fixed | a late B withdraws a timeout that it had only put off |
+| [N684](N684-cut-off-node-restarts.md) | fixed | a node without a lease that restarts while it is cut off forgets the posts that it turned away |
 | [N685](N685-report-after-a-dismissal.md) | fixed | after a dismissal, a returning node's report of posts that it had turned away withdrew nothing |
 | [N700](N700-restart-forgotten-while-rules-wait.md) | fixed | the restart of a lease's holder made no gap if rules then stood still |
 | [N701](N701-every-stored-time-was-noted.md) | fixed | a rule with `since` kept an entry for every key that had ended |
@@ -364,7 +364,11 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N740](N740-merged-gaps-in-two-orders.md) | fixed | two copies listed a suspect's gaps in different orders |
 | [N741](N741-unanswered-reads-delay-withdrawals.md) | fixed | unanswered reads of the verdict log delayed withdrawals |
 | [N742](N742-check-misplaces-refused-events.md) | fixed | the simulator's check misplaced refused events |
-| [N743](N743-clock-gap-after-a-guess.md) | open | after a guess of the time that is far behind, a clock gap withdraws true violations |
-| [N744](N744-late-event-cancels-an-earlier-violation.md) | open | a late event cancels a held-back violation that was a second before it |
-| [N745](N745-a-stale-clock-refuses-a-tag.md) | open | a suspended source refuses a good tag, and its later drops are placed too early |
+| [N743](N743-clock-gap-after-a-guess.md) | fixed | after a guess of the time that is far behind, a clock gap withdraws true violations |
+| [N744](N744-late-event-cancels-an-earlier-violation.md) | fixed | a late event cancels a held-back violation that was a second before it |
+| [N745](N745-a-stale-clock-refuses-a-tag.md) | fixed | a suspended source refuses a good tag, and its later drops are placed too early |
 | [N760](N760-replaced-versions-fill-the-heap.md) | fixed | edits still ran a node out of heap while replaced versions could not retire |
+| [N800](N800-backpressure-inherited-as-silence.md) | fixed | a restarted bridge inherited backpressure as silence |
+| [N810](N810-an-excused-seed-skips-its-checks.md) | fixed | a seed that was excused from one invariant was checked for no later one |
+| [N811](N811-violation-and-suspect-at-a-gaps-end.md) | open | a step at the very end of a `clock` gap is both a violation and a suspect |
+| [N825](N825-replaced-text-drops-held-back.md) | fixed | after a long outage, a replaced text stopped and dropped the violations that it held back |

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,13 +108,18 @@ class UpAndNodeTest {
             () -> verdicts(resumed, "no_hold_on_closed_account"),
             found ->
                 found.toString().contains("\"late\"") && found.toString().contains("whenever"));
+    // The gap reaches back to the outage, so it may by now have withdrawn "after".
+    Predicate<JsonNode> withdraws =
+        verdict -> verdict.path("withdraws").equals(all.getLast().path("id"));
+    Predicate<JsonNode> suspects =
+        verdict ->
+            verdict.has("suspect")
+                && verdict.path("evidence").equals(all.getLast().path("evidence"));
+    assertThat(doubted.stream().filter(suspects).count())
+        .isEqualTo(doubted.stream().filter(withdraws).count());
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
-        // The gap reaches back to the outage, so it may by now have withdrawn "after".
-        .filteredOn(verdict -> !verdict.path("withdraws").equals(all.getLast().path("id")))
-        .filteredOn(verdict ->
-            !(verdict.has("suspect")
-                && verdict.path("evidence").equals(all.getLast().path("evidence"))))
+        .filteredOn(withdraws.or(suspects).negate())
         .map(verdict ->
             verdict.at("/binding/account").asString()
                 + " "

@@ -306,9 +306,9 @@ class EditsKeepTheirPromiseTest {
     old.bindings().forEach(binding -> instances.put(binding, Instance.LIVE_SINCE_THE_EDIT));
     List<Failure> failures = new ArrayList<>();
     for (Consumer<Interpreter> step : steps) {
-      List<Finding> ofNew = findingsOf(step, next);
+      List<Finding> ofNew = new ArrayList<>(findingsOf(step, next));
       for (Finding each : findingsOf(step, old)) {
-        if (hasStep(ofNew, each)) {
+        if (takePartner(ofNew, each)) {
           failures.add(
               new Failure(each, instances.getOrDefault(each.binding(), Instance.NONE_AT_THE_EDIT)));
         }
@@ -325,8 +325,13 @@ class EditsKeepTheirPromiseTest {
     return interpreter.findings().stream().skip(known).toList();
   }
 
-  private static boolean hasStep(List<Finding> findings, Finding step) {
-    return findings.stream().anyMatch(each -> isNoLater(each, step) && isNoLater(step, each));
+  /** One event can fail twice, through two triggers, and each failure needs its own partner. */
+  private static boolean takePartner(List<Finding> findings, Finding step) {
+    return findings.stream()
+        .filter(each -> isNoLater(each, step) && isNoLater(step, each))
+        .findFirst()
+        .map(findings::remove)
+        .orElse(false);
   }
 
   private static boolean isNoLater(Finding one, Finding other) {
