@@ -325,10 +325,18 @@ class EditsKeepTheirPromiseTest {
     return interpreter.findings().stream().skip(known).toList();
   }
 
+  private static boolean hasStep(List<Finding> findings, Finding step) {
+    return findings.stream().anyMatch(each -> isSameStep(each, step));
+  }
+
+  private static boolean isSameStep(Finding one, Finding other) {
+    return isNoLater(one, other) && isNoLater(other, one);
+  }
+
   /** One event can fail twice, through two triggers, and each failure needs its own partner. */
   private static boolean takePartner(List<Finding> findings, Finding step) {
     return findings.stream()
-        .filter(each -> isNoLater(each, step) && isNoLater(step, each))
+        .filter(each -> isSameStep(each, step))
         .findFirst()
         .map(findings::remove)
         .orElse(false);
