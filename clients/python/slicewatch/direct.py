@@ -46,7 +46,8 @@ def _header(source: str, incarnation: int, types: list[str]) -> dict[str, object
     """Gives that of a first batch, which has no events and promises nothing."""
     log = {"name": source, "incarnation": incarnation, "types": types, "delayNs": 0}
     zeros = dict.fromkeys(("from", "next", "errorNs", "promiseNs", "mostImpliedNs"), 0)
-    return {"log": {**log, "host": socket.gethostname()}, **zeros}
+    log["host"] = socket.gethostname()
+    return {**zeros, "log": log}
 
 
 def _encode(header: dict[str, object], records: list[tuple[int, bytes]]) -> bytes:

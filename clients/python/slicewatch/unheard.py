@@ -13,7 +13,7 @@ import re
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)-(\d+)")
 _COVERS_NS = 100_000_000
@@ -113,10 +113,11 @@ class OthersNotes:
             return []
         return [(match[0], [int(word) for word in match.groups()]) for match in matches if match]
 
-    def _read(self, name: str) -> dict | None:
+    def _read(self, name: str) -> dict[str, Any] | None:
         """Gives None if it has been renamed or told of, or is damaged."""
         try:
-            return json.loads((self._folder / name).read_bytes())
+            note: dict[str, Any] = json.loads((self._folder / name).read_bytes())
+            return note
         except OSError:
             return None
         except ValueError:
