@@ -86,19 +86,19 @@ public final class Event {
   }
 
   /** Sets a {@code key} or {@code text} field to the UUID's usual text, without making a string. */
-  public Event set(String field, UUID value) {
+  public Event set(String field, @Nullable UUID value) {
     return set(field, value == null ? null : textOf(value));
   }
 
   /** Sets a {@code decimal} field, which is never rounded. This may allocate. */
-  public Event set(String field, BigDecimal value) {
+  public Event set(String field, @Nullable BigDecimal value) {
     int index = values.find(field);
+    if (value == null) {
+      values.putNull(index);
+      return this;
+    }
     try {
-      long millionths =
-          value == null
-              ? Long.MAX_VALUE
-              : value.scaleByPowerOfTen(Values.DECIMAL_PLACES).longValueExact();
-      putDecimal(index, millionths);
+      putDecimal(index, value.scaleByPowerOfTen(Values.DECIMAL_PLACES).longValueExact());
     } catch (ArithmeticException e) {
       putDecimal(index, Long.MAX_VALUE);
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.stream.IntStream;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
@@ -23,6 +24,10 @@ public final class EventType {
 
   final String[] fieldNames;
   final FieldType[] fieldTypes;
+
+  /** By field, that which says whether it is present, or -1. Empty if none is optional. */
+  final int[] presences;
+
   private final EventSchema schema;
   private final int hash;
 
@@ -31,13 +36,15 @@ public final class EventType {
     this.fieldNames = schema.fields().stream().map(f -> f.name().intern()).toArray(String[]::new);
     this.fieldTypes = schema.types();
     this.hash = schema.name().hashCode();
+    int[] all = IntStream.range(0, fieldNames.length).map(schema::presenceOf).toArray();
+    this.presences = IntStream.of(all).anyMatch(field -> field >= 0) ? all : new int[0];
     requireName(schema.name());
     if (fieldNames.length > Protocol.MAX_FIELDS) {
       throw new IllegalArgumentException(
           schema.name() + " has over " + Protocol.MAX_FIELDS + " fields");
     }
     for (int i = 0; i < fieldNames.length; i++) {
-      requireName(fieldNames[i]);
+      requireName(schema.fields().get(i).declaredName());
       if (schema.indexOf(fieldNames[i]) != i) {
         throw new IllegalArgumentException(
             schema.name() + " has two fields named " + fieldNames[i]);
@@ -90,9 +97,24 @@ public final class EventType {
     return with(name, FieldType.BOOL);
   }
 
+  /** Returns this type with one of its fields made optional: it may be left unset, or set to null. */
+  public EventType optional(String name) {
+    if (schema.indexOf(name) < 0) {
+      throw new IllegalArgumentException(
+          schema.name() + " has no field " + name + ": add it before making it optional");
+    }
+    return with(EventSchema.Field.presenceOf(name));
+  }
+
   private EventType with(String name, FieldType type) {
+    requireName(name);
+    return with(new EventSchema.Field(name, type));
+  }
+
+  /** Keeps the order that a rule file gives, so that the cluster need not rewrite events. */
+  private EventType with(EventSchema.Field field) {
     List<EventSchema.Field> fields = new ArrayList<>(schema.fields());
-    fields.add(new EventSchema.Field(name, type));
+    fields.add(field.isPresence() ? fields.size() : schema.declaredFields().size(), field);
     return new EventType(new EventSchema(schema.name(), fields));
   }
 

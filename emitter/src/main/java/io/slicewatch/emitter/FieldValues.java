@@ -76,7 +76,7 @@ final class FieldValues {
 
   void putText(int field, @Nullable CharSequence value) {
     if (value == null) {
-      refuse(field, "is null");
+      putNull(field);
     } else if (is(field, FieldType.KEY)) {
       reserve(3 * Math.min(value.length(), Keys.MAX_KEY_BYTES) + 2);
       record(field, Keys.pack(value, bytes, end), "is not 1 to 512 bytes of valid Unicode");
@@ -87,6 +87,36 @@ final class FieldValues {
     } else {
       refuse(field, "cannot be set from text");
     }
+  }
+
+  void putNull(int field) {
+    if (field >= 0 && field < type.presences.length && type.presences[field] >= 0) {
+      leaveOrder();
+      starts[field] = UNSET;
+    } else {
+      refuse(field, "is null");
+    }
+  }
+
+  /** Gives each optional field that has no value a filler, and says which are present. */
+  private void settleOptional() {
+    for (int field = 0; field < type.presences.length; field++) {
+      int presence = type.presences[field];
+      boolean isPresent = isSet(field);
+      if (presence >= 0 && !isPresent) {
+        byte[] filler = Values.filler(types[field]);
+        reserve(filler.length);
+        System.arraycopy(filler, 0, bytes, end, filler.length);
+        record(field, end + filler.length, "");
+      }
+      if (presence >= 0 && !isSet(presence)) {
+        putVarint(presence, isPresent ? 1 : 0);
+      }
+    }
+  }
+
+  private boolean isSet(int field) {
+    return inOrder >= 0 ? field < inOrder : starts[field] != UNSET;
   }
 
   void putVarint(int field, long unsigned) {
@@ -151,6 +181,9 @@ final class FieldValues {
 
   /** Puts all values together in order, and returns false if one is missing or anything failed. */
   boolean gatherAll(int maxBytes) {
+    if (problem == null) {
+      settleOptional();
+    }
     from = START;
     boolean whole = problem == null && (inOrder == types.length || gather(false));
     return whole && fits(maxBytes);
@@ -158,6 +191,7 @@ final class FieldValues {
 
   /** Puts the keys together in order, and returns false if one is missing. */
   boolean gatherKeys(int maxBytes) {
+    settleOptional();
     return gather(true) && fits(maxBytes);
   }
 

@@ -93,6 +93,14 @@ public record Verdict(
     return kind == Kind.VIOLATION;
   }
 
+  /**
+   * Whether it tells of a gap, and not of a step. A rule {@code per all} has the empty binding in
+   * both.
+   */
+  public boolean isAboutWholeRule() {
+    return binding.isEmpty() && !isViolation() && !suspect && withdraws == null && !reason.startsWith(Verdicts.OVERFLOW + ":");
+  }
+
   public Verdict decidedAt(long otherNs) {
     return new Verdict(
         id,

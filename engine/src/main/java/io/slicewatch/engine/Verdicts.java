@@ -181,7 +181,7 @@ public final class Verdicts {
     type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
     Map<String, String> fields = new LinkedHashMap<>();
     for (int i = 0; i < types.length; i++) {
-      if (offsets[i] >= 0 && !type.isAbsent(i, bytes, offsets[i])) {
+      if (type.hasValue(i, bytes, offsets)) {
         fields.put(type.schema().fields().get(i).name(), text(types[i], bytes, offsets[i]));
       }
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.reference;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
@@ -25,7 +27,10 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
       case Expr.DecimalLiteral literal -> BigDecimal.valueOf(literal.millionths(), DECIMAL_PLACES);
       case Expr.BoolLiteral literal -> literal.value();
       case Expr.TextLiteral literal -> literal.value();
-      case Expr.FieldRef field -> Objects.requireNonNull(fields.get(field.name()));
+      case Expr.FieldRef read -> TraceEvent.valueIn(fields, read.field());
+      case Expr.Abs abs -> fit(number(abs.operand()).abs(), abs.type(), abs.saturates());
+      case Expr.In in -> in.options().stream().anyMatch(option -> equal(in.operand(), option));
+      case Expr.Like like -> regex(like.pattern().value()).matcher(text(like.operand())).matches();
       case Expr.VariableRef variable -> variables.get(variable.index());
       case Expr.Time _ -> timeNs;
       case Expr.Negate negate ->
@@ -79,6 +84,19 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
     };
   }
 
+  private static Pattern regex(String wildcards) {
+    String regex =
+        Pattern.compile("\\\\?(.)", Pattern.DOTALL)
+            .matcher(wildcards)
+            .replaceAll(one ->
+                switch (one.group()) {
+                  case "*" -> ".*";
+                  case "?" -> ".";
+                  default -> Matcher.quoteReplacement(Pattern.quote(one.group(1)));
+                });
+    return Pattern.compile(regex, Pattern.DOTALL);
+  }
+
   private record Ratio(BigDecimal over, BigDecimal under) {}
 
   /** The exact value of what a function rounds. */
@@ -86,6 +104,10 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
     if (expr instanceof Expr.Negate negate) {
       Ratio operand = ratio(negate.operand());
       return new Ratio(operand.over.negate(), operand.under);
+    }
+    if (expr instanceof Expr.Abs abs) {
+      Ratio operand = ratio(abs.operand());
+      return new Ratio(operand.over.abs(), operand.under.abs());
     }
     if (!(expr instanceof Expr.Binary binary)) {
       return new Ratio(number(expr), BigDecimal.ONE);

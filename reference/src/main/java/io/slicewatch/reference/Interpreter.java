@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.RuleSet;
@@ -69,12 +70,22 @@ public final class Interpreter {
     List<Finding> findings = new ArrayList<>();
     for (Rule rule : rules.rules()) {
       Interpreter interpreter = new Interpreter(rule);
-      trace.forEach(interpreter::apply);
+      trace.stream().filter(event -> !failsItsCondition(rules, event)).forEach(interpreter::apply);
       interpreter.advance(trace.isEmpty() ? untilNs : Math.max(untilNs, trace.getLast().timeNs()));
       findings.addAll(interpreter.findings());
     }
     Collections.sort(findings);
     return findings;
+  }
+
+  private static boolean failsItsCondition(RuleSet rules, TraceEvent event) {
+    EventDeclaration declared = rules.declarations().get(event.type());
+    Expr condition = declared == null ? null : declared.condition();
+    try {
+      return condition != null && !new Evaluator(event.fields(), List.of(), 0).holds(condition);
+    } catch (ArithmeticException overflow) {
+      return false;
+    }
   }
 
   /** An interpreter that keeps only one binding and those inside it, which decide its verdicts. */

@@ -21,7 +21,7 @@ import java.util.Objects;
  * One event of a test trace.
  *
  * @param tagNs the causal tag, or {@link #NO_TAG}
- * @param fields a String for a key or text, a Long, a BigDecimal or a Boolean
+ * @param fields a String for a key or text, a Long, a BigDecimal or a Boolean. An optional one that is absent is left out
  */
 public record TraceEvent(
     String type, String source, long timeNs, long tagNs, Map<String, Object> fields) {
@@ -60,6 +60,14 @@ public record TraceEvent(
     return Objects.requireNonNull(fields.get(name), name);
   }
 
+  /** A field's value. Unless it is given, an optional field's presence is whether it has one. */
+  static Object valueIn(Map<String, Object> fields, EventSchema.Field field) {
+    Object value = fields.get(field.name());
+    return value == null && field.isPresence()
+        ? fields.containsKey(field.declaredName())
+        : Objects.requireNonNull(value, field.name());
+  }
+
   /** The keys that this event gives to a rule's parameters through one trigger. */
   public Map<String, String> binding(Trigger trigger) {
     Map<String, String> binding = new HashMap<>();
@@ -69,15 +77,22 @@ public record TraceEvent(
 
   /** The fields as they travel: all of them, or only the keys, as for an event that was lost. */
   public byte[] encode(EventSchema schema, boolean keysOnly) {
-    int room = 0;
+    int room = MAX_NUMBER_BYTES * schema.fields().size();
     for (Object value : fields.values()) {
-      room += MAX_NUMBER_BYTES + (value instanceof String text ? 3 * text.length() : 0);
+      room += value instanceof String text ? 3 * text.length() : 0;
     }
     byte[] bytes = new byte[room];
     int end = 0;
     for (EventSchema.Field field : schema.fields()) {
-      if (!keysOnly || field.type() == FieldType.KEY) {
-        end = write(field.type(), field(field.name()), bytes, end);
+      if (keysOnly && field.type() != FieldType.KEY) {
+        continue;
+      }
+      if (!fields.containsKey(field.name()) && schema.isOptional(schema.indexOf(field.name()))) {
+        byte[] filler = Values.filler(field.type());
+        System.arraycopy(filler, 0, bytes, end, filler.length);
+        end += filler.length;
+      } else {
+        end = write(field.type(), valueIn(fields, field), bytes, end);
       }
     }
     return Arrays.copyOf(bytes, end);

@@ -1,5 +1,7 @@
 package io.slicewatch.rules;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
@@ -7,14 +9,44 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /**
- * An event type as a rule file declares it. Only the schema has a bearing on a rule's version.
+ * An event type as a rule file declares it. Only the schema and the condition have a bearing on a rule's version.
  *
  * @param spelling the event's name in JSON or a table: its {@code from}, or else its own name
  * @param fieldSpellings the same for each field, in order
  * @param newKeys the names of the fields that are declared as {@code new key}
+ * @param sums the names of the fields that add up an array's members. Their spellings have {@link
+ *     #EACH}
+ * @param condition its {@code if}
  */
 public record EventDeclaration(
-    EventSchema schema, String spelling, List<String> fieldSpellings, Set<String> newKeys) {
+    EventSchema schema, String spelling, List<String> fieldSpellings, Set<String> newKeys, Set<String> sums, @Nullable Expr condition) {
+  /** Stands for each member of an array, in the spelling of a sum. */
+  public static final String EACH = "[]";
+
+  /** Whether JSON has a field as the members of an array, which are to be added up. */
+  public boolean isSum(int field) {
+    return sums.contains(schema.fields().get(field).declaredName());
+  }
+
+  public EventDeclaration withCondition(@Nullable Expr other) {
+    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, other);
+  }
+
+  public EventDeclaration withSpelling(String other) {
+    return new EventDeclaration(schema, other, fieldSpellings, newKeys, sums, condition);
+  }
+
+  /** The same event with no condition, and only the fields that an expression reads. */
+  public EventDeclaration readBy(Expr expr) {
+    Set<String> unread = schema.fields().stream().map(EventSchema.Field::declaredName).collect(Collectors.toSet());
+    expr.forEach(part -> {
+      if (part instanceof Expr.FieldRef read) {
+        unread.remove(read.field().declaredName());
+      }
+    });
+    return without(unread).withCondition(null);
+  }
+
   public String name() {
     return schema.name();
   }
@@ -35,24 +67,25 @@ public record EventDeclaration(
   /** The same event without the fields of these names. */
   public EventDeclaration without(Set<String> names) {
     List<EventSchema.Field> fields =
-        schema.fields().stream().filter(field -> !names.contains(field.name())).toList();
+        schema.fields().stream().filter(field -> !names.contains(field.declaredName())).toList();
     return new EventDeclaration(
         new EventSchema(name(), fields),
         spelling,
         fields.stream().map(field -> spelling(schema.indexOf(field.name()))).toList(),
-        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()));
+        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()), sums, condition);
   }
 
   /** Returns the declaration as a rule file has it, without the word {@code event}. */
   @Override
   public String toString() {
     StringJoiner text = new StringJoiner(", ", name() + from(name(), spelling) + "(", ")");
-    for (int i = 0; i < fieldSpellings.size(); i++) {
-      EventSchema.Field field = schema.fields().get(i);
-      String type = isNewKey(i) ? "new key" : field.type().keyword();
-      text.add(field.name() + ": " + type + from(field.name(), spelling(i)));
+    for (EventSchema.Field field : schema.declaredFields()) {
+      int i = schema.indexOf(field.name());
+      String type = (schema.isOptional(i) ? "optional " : "") + (isNewKey(i) ? "new key" : field.type().keyword());
+      String from = isSum(i) ? " from sum " + RuleText.quote(spelling(i)) : from(field.name(), spelling(i));
+      text.add(field.name() + ": " + type + from);
     }
-    return text.toString();
+    return text + (condition == null ? "" : " if " + RuleText.expr(condition));
   }
 
   private static String from(String name, String spelling) {

@@ -355,7 +355,7 @@ public final class Handover {
   }
 
   /** The parts that a guard joins with {@code and}. */
-  static List<Expr> conditions(@Nullable Expr guard) {
+  public static List<Expr> conditions(@Nullable Expr guard) {
     List<Expr> parts = new ArrayList<>();
     if (guard instanceof Expr.Binary both && both.operator() == Expr.Operator.AND) {
       parts.addAll(conditions(both.left()));

@@ -1,5 +1,9 @@
 package io.slicewatch.rules;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeMap;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.ast.Deadline;
@@ -57,6 +61,10 @@ public final class RuleKey {
 
   private void add(Rule rule) {
     hash.putString(rule.name()).putString(String.join(",", rule.parameters()));
+    if (scope == Scope.STRUCTURE) {
+      // The literals of an event's condition are in guards too, but are no limits of the rule's.
+      new TreeMap<>(rule.conditions()).values().forEach(condition -> condition.forEach(this::add));
+    }
     for (Variable variable : rule.variables()) {
       hash.putString("var").putString(variable.name()).putString(variable.type().name());
       add(variable.initial());
@@ -91,15 +99,29 @@ public final class RuleKey {
       return;
     }
     if (line.guard() != null) {
-      line.guard().forEach(this::addUnlessLiteral);
+      addLimits(line.guard());
     }
     line.assignments().forEach(assignment -> assignment.value().forEach(this::add));
+  }
+
+  /** The list of an {@code in} counts as one literal, so that it can grow and shrink. */
+  private void addLimits(Expr guard) {
+    Set<Expr> listed = Collections.newSetFromMap(new IdentityHashMap<>());
+    guard.forEach(node -> {
+      if (node instanceof Expr.In in) {
+        listed.addAll(in.options());
+        hash.putString("in");
+      } else if (!listed.contains(node)) {
+        addUnlessLiteral(node);
+      }
+    });
   }
 
   /** An operator's type is left out too, since it follows from the types of the literals. */
   private void addUnlessLiteral(Expr node) {
     switch (node) {
       case Expr.Literal _ -> hash.putString("literal");
+      case Expr.Abs _ -> hash.putString("abs");
       case Expr.Negate _ -> hash.putString("negate");
       case Expr.Binary binary -> hash.putString(binary.operator().symbol());
       default -> add(node);
@@ -123,6 +145,7 @@ public final class RuleKey {
     if (scope != Scope.KEY) {
       hash.putBoolean(
           (node instanceof Expr.Binary binary && binary.saturates())
+              || (node instanceof Expr.Abs abs && abs.saturates())
               || (node instanceof Expr.Negate negate && negate.saturates()));
     }
     switch (node) {
@@ -135,6 +158,9 @@ public final class RuleKey {
       case Expr.Time _ -> hash.putString("time");
       case Expr.Negate _ -> hash.putString("negate");
       case Expr.Not _ -> hash.putString("not");
+      case Expr.Abs _ -> hash.putString("abs");
+      case Expr.In in -> hash.putString("in").putInt(in.options().size());
+      case Expr.Like _ -> hash.putString("like");
       case Expr.Round round -> hash.putString(round.rounding().word()).putInt(round.places());
       case Expr.During _, Expr.InForce _ ->
           throw new IllegalArgumentException("only a written rule has a key");

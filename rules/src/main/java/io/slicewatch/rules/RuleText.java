@@ -29,7 +29,7 @@ public final class RuleText {
   /** A rule's machine with every shorthand expanded, and without its {@code about} or owner. */
   public static String rule(Rule rule) {
     StringBuilder out = new StringBuilder("rule ").append(rule.name());
-    out.append(" per ").append(String.join(", ", rule.parameters())).append(" {\n");
+    out.append(" per ").append(per(rule)).append(" {\n");
     for (Variable variable : rule.variables()) {
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');
@@ -42,6 +42,11 @@ public final class RuleText {
       out.append("  }\n");
     }
     return out.append("}\n").toString();
+  }
+
+  /** What follows {@code per}. */
+  public static String per(Rule rule) {
+    return rule.parameters().isEmpty() ? "all" : String.join(", ", rule.parameters());
   }
 
   /** A whole {@code on} or {@code after} line. */
@@ -151,7 +156,14 @@ public final class RuleText {
       }
       case Expr.BoolLiteral literal -> Boolean.toString(literal.value());
       case Expr.TextLiteral literal -> quote(literal.value());
-      case Expr.FieldRef field -> field.name();
+      case Expr.FieldRef read ->
+          read.field().isPresence() ? "has(" + read.field().declaredName() + ")" : read.name();
+      case Expr.Abs abs -> "abs(" + expr(abs.operand()) + ")";
+      case Expr.In in -> {
+        String options = String.join(", ", in.options().stream().map(RuleText::expr).toList());
+        yield test(in.operand(), "in (" + options + ")", outer);
+      }
+      case Expr.Like like -> test(like.operand(), "like " + expr(like.pattern()), outer);
       case Expr.VariableRef variable -> variable.name();
       case Expr.Time _ -> "time";
       case Expr.Round round -> {
@@ -170,6 +182,10 @@ public final class RuleText {
         yield bracket(left + " " + binary.operator().symbol() + " " + right, own < outer);
       }
     };
+  }
+
+  private static String test(Expr operand, String rest, int outer) {
+    return bracket(expr(operand, COMPARISON_PRECEDENCE + 1) + " " + rest, COMPARISON_PRECEDENCE < outer);
   }
 
   private static String message(List<Expr> parts) {

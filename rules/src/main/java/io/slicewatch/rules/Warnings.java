@@ -145,6 +145,9 @@ public final class Warnings {
   }
 
   private void checkRoutes() {
+    if (rule.parameters().isEmpty()) {
+      return;
+    }
     Layout layout = new Layout(rule);
     String leading = rule.parameters().get(layout.order()[0]);
     for (Trigger trigger : rule.triggers()) {

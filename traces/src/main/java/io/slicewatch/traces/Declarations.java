@@ -1,5 +1,8 @@
 package io.slicewatch.traces;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
@@ -38,8 +41,11 @@ public final class Declarations {
   final long untimedNs;
 
   final int reservedCount;
-  final int[][] membersByType;
-  final FieldType[][] fieldTypesByType;
+  final FieldLayout[] layouts;
+
+  /** By type. Null unless some type of its spelling has a condition. */
+  final @Nullable Selector[] selectors;
+
 
   private final boolean[] decided = new boolean[Meaning.values().length];
   private final int[] memberByMeaning = new int[Meaning.values().length];
@@ -49,20 +55,20 @@ public final class Declarations {
   private final List<EventSchema> schemas;
   private final Set<String> names;
 
-  /** The types of one spelling form a chain, in the order in which they are tried. */
+  /** The types of one spelling form a chain: by name, and then in the order in which they are tried. */
   private final int[] firstBySpelling;
 
   private final int[] nextByType;
   private final TraceOptions options;
 
-  /** Declares types with different spellings, which events then refer to by their index here. */
+  /** Declares types with different names, which events then refer to by their index here. */
   public Declarations(List<EventDeclaration> types, TraceOptions options) {
     this(options, types.stream().map(TypeReading::always).toList(), TypeReading.NEWEST_NS);
   }
 
   /**
-   * Declares types that may share a spelling. A line is read by the first that holds at its time,
-   * and whose fields it has. Events refer to the types by their index here.
+   * Declares types that may share a spelling. A line is read by the first of a name that holds
+   * at its time, and whose fields it has. Events refer to the types by their index here.
    */
   public static Declarations of(List<TypeReading> readings, TraceOptions options) {
     return new Declarations(options, readings, TypeReading.NEWEST_NS);
@@ -94,25 +100,33 @@ public final class Declarations {
     this.isOwnLayout = options.eventColumn().equals(TraceOptions.DEFAULT.eventColumn());
     this.reservedCount = members.size();
     this.specVersion = members.add("specversion");
-    this.membersByType = new int[types.size()][];
-    this.fieldTypesByType = new FieldType[types.size()][];
+    this.layouts = new FieldLayout[types.size()];
+    this.selectors = new Selector[types.size()];
     this.firstBySpelling = new int[types.size()];
     this.nextByType = new int[types.size()];
     Arrays.fill(firstBySpelling, Events.UNDECLARED);
-    for (int type = types.size() - 1; type >= 0; type--) {
+    List<Integer> byName = IntStream.range(0, types.size()).boxed().sorted(Comparator.comparing(type -> types.get(type).name())).toList();
+    Set<String> conditional =
+        readings.stream()
+            .filter(reading -> reading.wantedBy().stream().anyMatch(each -> each.condition() != null))
+            .map(reading -> reading.type().spelling())
+            .collect(Collectors.toSet());
+    for (int type : byName.reversed()) {
       int spelling = events.add(spelling(type));
       nextByType[type] = firstBySpelling[spelling];
       firstBySpelling[spelling] = type;
     }
     for (int type = 0; type < types.size(); type++) {
-      EventDeclaration declaration = types.get(type);
-      fieldTypesByType[type] = declaration.schema().types();
-      membersByType[type] = declaration.fieldSpellings().stream().mapToInt(members::add).toArray();
-      for (int field = 0; field < membersByType[type].length; field++) {
-        fields.set(membersByType[type][field]);
-        if (fieldTypesByType[type][field] == FieldType.KEY) {
-          keys.set(membersByType[type][field]);
+      FieldLayout layout = new FieldLayout(types.get(type), members);
+      layouts[type] = layout;
+      for (int field = 0; field < layout.ids.length; field++) {
+        fields.set(layout.ids[field]);
+        if (layout.types[field] == FieldType.KEY) {
+          keys.set(layout.ids[field]);
         }
+      }
+      if (conditional.contains(spelling(type))) {
+        selectors[type] = new Selector(readings.get(type).wantedBy(), members);
       }
     }
     for (int id = 0; id < members.size(); id++) {
@@ -130,8 +144,8 @@ public final class Declarations {
 
   /** A type that traces spell as rules do. */
   public static EventDeclaration plain(EventSchema schema) {
-    List<String> fields = schema.fields().stream().map(EventSchema.Field::name).toList();
-    return new EventDeclaration(schema, schema.name(), fields, Set.of());
+    List<String> fields = schema.fields().stream().map(EventSchema.Field::declaredName).toList();
+    return new EventDeclaration(schema, schema.name(), fields, Set.of(), Set.of(), null);
   }
 
   /** All the types that a rule set declares. */
@@ -160,7 +174,21 @@ public final class Declarations {
 
   /** The type to try for a line that does not fit this one, or {@link Events#UNDECLARED}. */
   int typeAfter(int type, long timeNs) {
-    return firstAt(nextByType[type], timeNs);
+    int next = firstAt(nextByType[type], timeNs);
+    return next >= 0 && areNamesakes(type, next) ? next : Events.UNDECLARED;
+  }
+
+  /** The first type of the next event that is spelt like this one, or {@link Events#UNDECLARED}. */
+  public int eventAfter(int type, long timeNs) {
+    int next = type;
+    while (next >= 0 && areNamesakes(type, next)) {
+      next = firstAt(nextByType[next], timeNs);
+    }
+    return next;
+  }
+
+  private boolean areNamesakes(int type, int other) {
+    return schemas.get(type).name().equals(schemas.get(other).name());
   }
 
   private int firstAt(int first, long timeNs) {

@@ -1,5 +1,11 @@
 package io.slicewatch.traces;
 
+import static java.util.Objects.requireNonNull;
+import io.slicewatch.wire.Varints;
+import io.slicewatch.wire.Values;
+import io.slicewatch.traces.FieldLayout.Role;
+import io.slicewatch.rules.program.Frame;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.Spelling;
@@ -20,6 +26,7 @@ import java.util.List;
 final class EventDecoder {
   private static final int TRACE_ID_CHARS = 2 * EventBlock.TRACE_ID_BYTES;
   private static final int TRACEPARENT_CHARS = 55;
+  private static final byte[] PRESENT = {1};
 
   final Members line;
   final Ignored ignored;
@@ -37,6 +44,7 @@ final class EventDecoder {
   private final Times times;
   private final boolean needsTime;
   private final boolean checksKeys;
+  private @Nullable Frame frame;
 
   EventDecoder(Declarations declared, Sources sources, Ignored ignored, boolean needsTime) {
     this.line = new Members(declared);
@@ -49,7 +57,7 @@ final class EventDecoder {
     this.checksKeys = !declared.options().exactKeys();
   }
 
-  /** Appends the event in {@link #line}, which is this many lines into its piece of the input. */
+  /** Appends the events in {@link #line}, which is this many lines into its piece of the input. */
   void decode(int lineOffset) {
     decode(lineOffset, false);
   }
@@ -70,27 +78,81 @@ final class EventDecoder {
     events.timesNs[event] = timeNs(time);
     readAtNs = events.timesNs[event] == Events.ABSENT ? untimedNs : events.timesNs[event];
     int type = declared.typeOf(line, name, readAtNs);
-    events.types[event] = type;
     Tag tag = tag(after);
     events.tagsNs[event] = tag.timeNs() == Tags.NONE ? Events.ABSENT : tag.timeNs();
     events.tagGivers[event] = tag.giver();
     events.sourceless[event] = false;
     events.sources[event] = source(source);
     events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
-    events.traceOffsets[event] = -1;
+    events.sequels[event] = false;
     if (type == Events.UNDECLARED) {
       if (!Utf8.isValid(line.bytes, line.starts[name], line.ends[name] - line.starts[name])) {
         throw line.wrong(name, FieldValues.NOT_UTF8);
       }
       ignored.event(line, name, declared);
-    } else if (traceId(offset)) {
+    } else if (declared.selectors[type] != null) {
+      appendSelected(type, offset);
+      return;
+    }
+    append(type, offset);
+  }
+
+  /** Appends each event of the line's spelling whose condition may hold, or else an ignored line. */
+  private void appendSelected(int firstType, int offset) {
+    int first = events.size;
+    boolean isLost = events.lost[first];
+    int unfit = Events.UNDECLARED;
+    try {
+      for (int type = firstType; type >= 0; type = declared.eventAfter(type, readAtNs)) {
+        int at = events.size == first ? offset : events.reserve();
+        if (!requireNonNull(declared.selectors[type]).wants(test -> fails(test, isLost, at))) {
+          continue;
+        } else if (isLost && needsTime && !declared.layouts[type].isIn(line, true)) {
+          // A file's rehearsed drop is whole, so it was no event whose keys it lacks.
+          unfit = type;
+          continue;
+        }
+        events.repeatHead(first);
+        append(type, at);
+      }
+    } catch (TraceException wrong) {
+      events.size = first;
+      throw wrong;
+    }
+    if (events.size == first) {
+      ignored.unselected++;
+      append(unfit, offset);
+    }
+  }
+
+  /** Whether part of a condition is surely false. Of a dropped event, only keys can show that. */
+  private boolean fails(Selector.Test test, boolean keysOnly, int offset) {
+    FieldLayout read = test.fields();
+    if (!read.isIn(line, false) || (keysOnly && Arrays.stream(read.types).anyMatch(type -> type != FieldType.KEY))) {
+      return false;
+    }
+    Frame scratch = frame == null ? new Frame() : frame;
+    frame = scratch;
+    long ignoredBefore = ignored.fields;
+    fields(read, false, offset);
+    ignored.fields = ignoredBefore;
+    return test.condition().rejects(events.bytes, offset, scratch);
+  }
+
+  /** Completes the event whose time, source and marks have been set. */
+  private void append(int type, int start) {
+    int event = events.size;
+    int offset = start;
+    events.types[event] = type;
+    events.traceOffsets[event] = -1;
+    if (type >= 0 && traceId(offset)) {
       events.traceOffsets[event] = offset;
       offset += EventBlock.TRACE_ID_BYTES;
     }
     events.starts[event] = offset;
     events.ends[event] = type < 0 ? offset : firstThatFits(event, offset);
-    if (checksKeys && type >= 0 && line.kind(name) == Kind.CELL) {
-      checkKeys(events.types[event], lineOffset);
+    if (checksKeys && type >= 0 && line.kind(0) == Kind.CELL) {
+      checkKeys(events.types[event], events.lines[event]);
     }
     events.size++;
   }
@@ -124,12 +186,13 @@ final class EventDecoder {
     while (true) {
       int type = events.types[event];
       int next = declared.typeAfter(type, readAtNs);
+      FieldLayout layout = declared.layouts[type];
       if (next < 0) {
-        return fields(type, keysOnly, offset);
+        return fields(layout, keysOnly, offset);
       }
       try {
-        if (keysOnly || hasFields(type)) {
-          return fields(type, keysOnly, offset);
+        if (keysOnly || layout.isIn(line, false)) {
+          return fields(layout, keysOnly, offset);
         }
       } catch (TraceException _) {
         // Only the last type says what is wrong with a line.
@@ -138,14 +201,11 @@ final class EventDecoder {
     }
   }
 
-  private boolean hasFields(int type) {
-    return Arrays.stream(declared.membersByType[type]).allMatch(id -> line.find(id) >= 0);
-  }
 
   private void checkKeys(int type, int lineOffset) {
-    int[] ids = declared.membersByType[type];
+    int[] ids = declared.layouts[type].ids;
     for (int field = 0; field < ids.length; field++) {
-      if (declared.fieldTypesByType[type][field] == FieldType.KEY) {
+      if (declared.layouts[type].types[field] == FieldType.KEY && line.hasValue(line.find(ids[field]))) {
         EventSchema.Field key = declared.schemas().get(type).fields().get(field);
         events.tableKeys.see(key, line, line.find(ids[field]), lineOffset);
       }
@@ -232,26 +292,38 @@ final class EventDecoder {
     return valid;
   }
 
-  private int fields(int type, boolean keysOnly, int start) {
-    int[] ids = declared.membersByType[type];
-    FieldType[] types = declared.fieldTypesByType[type];
+  private int fields(FieldLayout layout, boolean keysOnly, int start) {
+    int[] ids = layout.ids;
+    FieldType[] types = layout.types;
     int offset = start;
     int used = 0;
     for (int field = 0; field < ids.length; field++) {
       int member = line.find(ids[field]);
       boolean given = line.hasValue(member);
-      used += given && !line.isReserved(ids[field]) ? 1 : 0;
+      Role role = layout.roles[field];
+      used += given && role != Role.PRESENCE && !line.isReserved(ids[field]) ? 1 : 0;
       if (keysOnly && types[field] != FieldType.KEY) {
+        continue;
+      } else if (role == Role.PRESENCE || (role == Role.OPTIONAL && !given)) {
+        byte[] value = given ? PRESENT : Values.filler(types[field]);
+        System.arraycopy(value, 0, events.bytesUpTo(offset + value.length), offset, value.length);
+        offset += value.length;
         continue;
       }
       boolean emptyText =
           types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
       if (!given && !emptyText) {
-        throw missing(ids[field], member, "; '" + declared.spelling(type) + "' declares it");
+        throw missing(ids[field], member, "; '" + layout.spelling + "' declares it");
       }
       int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
-      offset =
-          FieldValues.encode(types[field], line, member, events.bytesUpTo(offset + room), offset);
+      byte[] target = events.bytesUpTo(offset + room);
+      String sumPath = layout.sumPaths[field];
+      if (sumPath == null) {
+        offset = FieldValues.encode(types[field], line, member, target, offset);
+      } else {
+        int places = types[field] == FieldType.INT ? 0 : Values.DECIMAL_PLACES;
+        offset = Varints.writeSigned(ArraySums.sum(line, member, sumPath, places), target, offset);
+      }
     }
     ignored.fields += Math.max(0, line.values - used);
     return offset;

@@ -1,21 +1,24 @@
 package io.slicewatch.traces;
 
+import java.util.stream.IntStream;
 import io.slicewatch.wire.Tags;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * Consecutive lines of a trace, decoded. Blank lines are left out, and undeclared ones are kept,
- * because they move their source's clock. A reader reuses this object for its next lines.
+ * because they move their source's clock. A line that is several events has an entry for each. A reader reuses this object for its next lines.
  */
 public final class Events {
   /** The time or tag of a line that gives none. */
   public static final long ABSENT = Long.MIN_VALUE;
 
-  /** The type of a line whose event is not declared. */
+  /** The type of a line whose event is not declared, or whose declaration's condition it fails. */
   public static final int UNDECLARED = -1;
 
   private static final int FIRST_CAPACITY = 64;
+  private static final int LOST = 1;
+  private static final int SEQUEL = 2;
   private static final int PACKED_HEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final int PACKED_LINE_BYTES = 2 * Long.BYTES + 6 * Integer.BYTES + 1;
 
@@ -31,6 +34,7 @@ public final class Events {
   long[] sequences = new long[FIRST_CAPACITY];
   boolean[] lost = new boolean[FIRST_CAPACITY];
   boolean[] sourceless = new boolean[FIRST_CAPACITY];
+  boolean[] sequels = new boolean[FIRST_CAPACITY];
   int[] traceOffsets = new int[FIRST_CAPACITY];
   int[] starts = new int[FIRST_CAPACITY];
   int[] ends = new int[FIRST_CAPACITY];
@@ -52,11 +56,24 @@ public final class Events {
       sequences = Arrays.copyOf(sequences, capacity);
       lost = Arrays.copyOf(lost, capacity);
       sourceless = Arrays.copyOf(sourceless, capacity);
+      sequels = Arrays.copyOf(sequels, capacity);
       traceOffsets = Arrays.copyOf(traceOffsets, capacity);
       starts = Arrays.copyOf(starts, capacity);
       ends = Arrays.copyOf(ends, capacity);
     }
     return size == 0 ? 0 : ends[size - 1];
+  }
+
+  /** Gives the event that has been reserved the line, time, source and marks of its line's first. */
+  void repeatHead(int first) {
+    lines[size] = lines[first];
+    sources[size] = sources[first];
+    timesNs[size] = timesNs[first];
+    tagsNs[size] = tagsNs[first];
+    tagGivers[size] = tagGivers[first];
+    lost[size] = lost[first];
+    sourceless[size] = sourceless[first];
+    sequels[size] = size > first;
   }
 
   byte[] bytesUpTo(int end) {
@@ -76,7 +93,7 @@ public final class Events {
       packed.putLong(timesNs[event]).putLong(tagsNs[event]);
       packed.putInt(lines[event]).putInt(types[event]).putInt(sources[event]);
       packed.putInt(traceOffsets[event]).putInt(starts[event]).putInt(ends[event]);
-      packed.put((byte) (lost[event] ? 1 : 0));
+      packed.put((byte) ((lost[event] ? LOST : 0) | (sequels[event] ? SEQUEL : 0)));
     }
     return packed.put(bytes, 0, valueBytes).array();
   }
@@ -87,10 +104,11 @@ public final class Events {
     Events events = new Events();
     events.firstLine = packed.getLong();
     int count = packed.getInt();
+    int[] order = backwards ? linesBackwards(bytes, count) : IntStream.range(0, count).toArray();
     for (int event = 0; event < count; event++, events.size++) {
       var _ = events.reserve();
       packed.position(
-          PACKED_HEAD_BYTES + (backwards ? count - 1 - event : event) * PACKED_LINE_BYTES);
+          PACKED_HEAD_BYTES + order[event] * PACKED_LINE_BYTES);
       events.timesNs[event] = packed.getLong();
       events.tagsNs[event] = packed.getLong();
       events.lines[event] = packed.getInt();
@@ -99,12 +117,31 @@ public final class Events {
       events.traceOffsets[event] = packed.getInt();
       events.starts[event] = packed.getInt();
       events.ends[event] = packed.getInt();
-      events.lost[event] = packed.get() != 0;
+      int marks = packed.get();
+      events.lost[event] = (marks & LOST) != 0;
+      events.sequels[event] = (marks & SEQUEL) != 0;
       events.sourceless[event] = true;
     }
     events.bytes =
         Arrays.copyOfRange(bytes, PACKED_HEAD_BYTES + count * PACKED_LINE_BYTES, bytes.length);
     return events;
+  }
+
+  /** The events of one line keep their order. */
+  private static int[] linesBackwards(byte[] packed, int count) {
+    IntStream.Builder order = IntStream.builder();
+    for (int first = count - 1, end = count; first >= 0; first--) {
+      if ((packed[PACKED_HEAD_BYTES + (first + 1) * PACKED_LINE_BYTES - 1] & SEQUEL) == 0) {
+        IntStream.range(first, end).forEach(order);
+        end = first;
+      }
+    }
+    return order.build().toArray();
+  }
+
+  /** Whether an event comes from the same record as the one before it. */
+  public boolean isSequel(int event) {
+    return sequels[event];
   }
 
   public int size() {

@@ -17,7 +17,7 @@ final class FieldValues {
 
   static final String NOT_UTF8 = "which is not UTF-8: save the file as UTF-8";
   private static final int SAFE_DIGITS = 18;
-  private static final Pattern NUMBER =
+  static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})([eE][-+]?\\d{1,3})?");
 
   private FieldValues() {}
@@ -140,7 +140,7 @@ final class FieldValues {
     return value.longValue();
   }
 
-  private static String typeName(int places) {
+  static String typeName(int places) {
     return places == 0 ? "an int" : "a decimal";
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import java.nio.charset.StandardCharsets;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Utf8;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ final class GeneralJson {
   private final List<Nested> nested = new ArrayList<>();
   private byte[] unescaped = new byte[1024];
   private int size;
+  private byte[] input = {};
+  private int inputStart;
 
   GeneralJson(Members line) {
     this.line = line;
@@ -39,6 +42,8 @@ final class GeneralJson {
   /** Puts the object that starts at {@code start} in the members, and returns its end. */
   int read(byte[] bytes, int start, int limit) {
     size = 0;
+    input = bytes;
+    inputStart = start;
     nested.clear();
     line.reset(unescaped, unescaped);
     if (limit - start > 1 && bytes[start + 1] == 0) {
@@ -85,6 +90,13 @@ final class GeneralJson {
         };
     if (token.isScalarValue() && !append(json.getString())) {
       kind = Kind.BROKEN;
+    }
+    if (token == JsonToken.START_ARRAY && id >= 0) {
+      // A sum reads an array from its text.
+      int first = (int) json.currentTokenLocation().getByteOffset();
+      json.skipChildren();
+      int length = (int) json.currentLocation().getByteOffset() - first;
+      append(new String(input, inputStart + first, length, StandardCharsets.UTF_8));
     }
     if (depth == 0) {
       line.add(id, nameStart, nameEnd, kind, nameEnd, size);

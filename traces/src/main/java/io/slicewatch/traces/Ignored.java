@@ -13,6 +13,7 @@ import java.util.TreeMap;
 public final class Ignored {
   long fields;
   long traceIds;
+  long unselected;
 
   /** The meanings whose usual names CloudEvents had, which were taken as data. */
   final Set<Meaning> inCloudEvents = EnumSet.noneOf(Meaning.class);
@@ -55,6 +56,7 @@ public final class Ignored {
   void add(Ignored other) {
     fields += other.fields;
     traceIds += other.traceIds;
+    unselected += other.unselected;
     inCloudEvents.addAll(other.inCloudEvents);
     events += other.events;
     for (int theirs = 0; theirs < other.types.size(); theirs++) {
@@ -68,6 +70,11 @@ public final class Ignored {
   /** Lines whose event type is not declared. */
   public long events() {
     return events;
+  }
+
+  /** Lines that fail the {@code if} of each event that is spelt like them. */
+  public long unselected() {
+    return unselected;
   }
 
   /** Values in declared events that are none of their fields. */

@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.slicewatch.engine.Sources;
 import java.util.Arrays;
 
@@ -26,7 +28,7 @@ public final class RecordDecoder {
   }
 
   /**
-   * Appends a record's event.
+   * Appends a record's events.
    *
    * @param writtenNs stands for its time in the choice of a declaration, if it has none
    * @throws TraceException if it is wrong, and then nothing is appended
@@ -81,6 +83,15 @@ public final class RecordDecoder {
   /** The last record's {@code event}, as it is spelt. Its type must not be {@link #ANY_TYPE}. */
   public String lastSpelling() {
     return decoder.line.text(decoder.line.find(declared.event));
+  }
+
+  /** The names of the events that the last record may be. It is empty if none is known. */
+  public List<String> lastEventNames() {
+    List<String> names = new ArrayList<>();
+    for (int type = lastType(); type >= 0; type = declared.eventAfter(type, decoder.readAtNs)) {
+      names.add(declared.schemas().get(type).name());
+    }
+    return names;
   }
 
   /** The last record's type, which may be {@link Events#UNDECLARED} or {@link #ANY_TYPE}. */

@@ -36,8 +36,8 @@ final class SourceClocks {
       events.sequences[event] = sequences[source]++;
       firstNs = Math.min(firstNs, timeNs);
       lastNs = Math.max(lastNs, timeNs);
-      lost += events.lost[event] ? 1 : 0;
+      lost += events.lost[event] && !events.sequels[event] ? 1 : 0;
+      lines += events.sequels[event] ? 0 : 1;
     }
-    lines += events.size;
   }
 }

@@ -3,14 +3,37 @@ package io.slicewatch.wire;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** An event type's name and its fields, in the order in which their values are encoded. */
+/**
+ * An event type's name and its fields, in the order in which their values are encoded.
+ *
+ * <p>An optional field {@code x} is two: its value, and the bool {@code x?}, which says whether it
+ * is present. If it is not, the value is a {@linkplain Values#filler filler}. So no value is
+ * reserved, and whatever only moves events about need not know of optional fields.
+ */
 public record EventSchema(String name, List<Field> fields) {
   public EventSchema {
     fields = List.copyOf(fields);
   }
 
   /** One field of an event type. */
-  public record Field(String name, FieldType type) {}
+  public record Field(String name, FieldType type) {
+    private static final String PRESENCE_MARK = "?";
+
+    /** Returns the field that says whether the optional one of this name is present. */
+    public static Field presenceOf(String name) {
+      return new Field(name + PRESENCE_MARK, FieldType.BOOL);
+    }
+
+    /** Returns whether this only says if another field is present. */
+    public boolean isPresence() {
+      return type == FieldType.BOOL && name.endsWith(PRESENCE_MARK);
+    }
+
+    /** Returns the name that a user knows: for a presence, that of its optional field. */
+    public String declaredName() {
+      return isPresence() ? name.substring(0, name.length() - PRESENCE_MARK.length()) : name;
+    }
+  }
 
   public static EventSchema of(String name, Field... fields) {
     return new EventSchema(name, List.of(fields));
@@ -26,6 +49,20 @@ public record EventSchema(String name, List<Field> fields) {
     return -1;
   }
 
+  /** Returns the position of the field that says whether this one is present, or -1. */
+  public int presenceOf(int field) {
+    return fields.indexOf(Field.presenceOf(fields.get(field).name()));
+  }
+
+  public boolean isOptional(int field) {
+    return presenceOf(field) >= 0;
+  }
+
+  /** Returns the fields that a user declared, without those that say if one is present. */
+  public List<Field> declaredFields() {
+    return fields.stream().filter(field -> !field.isPresence()).collect(Collectors.toList());
+  }
+
   /** Returns a new array of the fields' types. */
   public FieldType[] types() {
     return fields.stream().map(Field::type).toArray(FieldType[]::new);
@@ -34,8 +71,8 @@ public record EventSchema(String name, List<Field> fields) {
   /** Returns the declaration as a rule file has it, without the word {@code event}. */
   @Override
   public String toString() {
-    return fields.stream()
-        .map(field -> field.name() + ": " + field.type().keyword())
+    return declaredFields().stream()
+        .map(field -> field.name() + (isOptional(fields.indexOf(field)) ? ": optional " : ": ") + field.type().keyword())
         .collect(Collectors.joining(", ", name + "(", ")"));
   }
 }

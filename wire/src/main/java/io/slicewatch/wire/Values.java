@@ -21,7 +21,15 @@ public final class Values {
   /** The largest size of a decimal, in millionths: decimals are under 10^12. */
   public static final long MAX_MILLIONTHS = 999_999_999_999_999_999L;
 
+  private static final byte[] ZERO = {0};
+  private static final byte[] FILLER_KEY = Keys.pack("\0");
+
   private Values() {}
+
+  /** Returns the encoded value of an optional field that is absent. The caller must not change it. */
+  public static byte[] filler(FieldType type) {
+    return type == FieldType.KEY ? FILLER_KEY : ZERO;
+  }
 
   /** Returns the length of the value at an offset. It trusts its input. */
   public static int length(FieldType type, byte[] bytes, int offset) {

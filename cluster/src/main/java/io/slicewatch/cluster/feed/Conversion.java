@@ -1,5 +1,11 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Condition;
+import io.slicewatch.rules.ast.Expr;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.wire.EventSchema;
@@ -17,7 +23,7 @@ import java.util.stream.IntStream;
  *
  * <p>Fields match by name. A key and a text can stand for each other, and an int for a decimal or
  * for the key made of its digits. Any other difference makes the event malformed, unless the field
- * is {@linkplain EventType#isOptional optional}.
+ * is {@linkplain EventType#isDispensable dispensable}.
  */
 public final class Conversion {
   private static final long MILLION = 1_000_000;
@@ -32,6 +38,16 @@ public final class Conversion {
   private final int[] fromFields;
   private final int[] offsets;
   private final byte[] key = new byte[Keys.MAX_PACKED_BYTES];
+
+  /** By field of the source, that which says whether it is present, or -1. */
+  private final int[] fromPresences;
+
+  /** By field of the rules, the optional one whose presence it tells, or -1. */
+  private final int[] presenceSubjects;
+
+  private final boolean[] isOptional;
+  private final boolean[] isWritten;
+  private final @Nullable Condition condition;
   private int failedField;
 
   public Conversion(EventSchema from, EventType type) {
@@ -41,8 +57,15 @@ public final class Conversion {
     this.fromTypes = from.types();
     this.fromFields = fields.stream().mapToInt(field -> from.indexOf(field.name())).toArray();
     this.offsets = new int[fromTypes.length];
+    this.fromPresences = IntStream.range(0, fromTypes.length).map(from::presenceOf).toArray();
+    this.presenceSubjects = fields.stream().mapToInt(field -> field.isPresence() ? type.schema().indexOf(field.declaredName()) : -1).toArray();
+    this.isOptional = new boolean[fields.size()];
+    this.isWritten = new boolean[fields.size()];
+    IntStream.of(presenceSubjects).filter(field -> field >= 0).forEach(field -> isOptional[field] = true);
+    Expr test = type.declaration().condition();
+    this.condition = test == null ? null : new Condition(test, type.declaration());
     this.verbatim =
-        fields.size() <= fromTypes.length && from.fields().subList(0, fields.size()).equals(fields);
+        fields.size() <= fromTypes.length && from.fields().subList(0, fields.size()).equals(fields) && IntStream.range(0, fields.size()).allMatch(field -> isOptional[field] == fromPresences[field] >= 0);
   }
 
   /** Whether a field that is sent as one type can be read as another, if its value fits. */
@@ -60,9 +83,16 @@ public final class Conversion {
   public boolean alwaysFits() {
     return IntStream.range(0, fromFields.length)
         .allMatch(field ->
-            type.isOptional(field)
-                || (fromFields[field] >= 0
-                    && fromTypes[fromFields[field]] == type.fieldTypes()[field]));
+            type.isDispensable(field)
+                || presenceSubjects[field] >= 0
+                || (fromFields[field] < 0
+                    ? isOptional[field]
+                    : fromTypes[fromFields[field]] == type.fieldTypes()[field] && (isOptional[field] || fromPresences[fromFields[field]] < 0)));
+  }
+
+  /** Whether an event, in the rules' layout, fails its declaration's {@code if}. */
+  boolean rejects(byte[] bytes, int offset, Frame scratch) {
+    return condition != null && condition.rejects(bytes, offset, scratch);
   }
 
   /** Whether an event with these values is a gap for the rules in force at its time. */
@@ -88,11 +118,18 @@ public final class Conversion {
       if (keysOnly && types[field] != FieldType.KEY) {
         continue;
       }
+      if (presenceSubjects[field] >= 0) {
+        target.writeByte(isWritten[presenceSubjects[field]] ? 1 : 0);
+        continue;
+      }
       int given = fromFields[field];
-      if (given < 0
-          || offsets[given] < 0
-          || !write(fromTypes[given], types[field], bytes, offsets[given], target)) {
-        if (!type.isOptional(field)) {
+      boolean isAbsent = given < 0 || isAbsent(given, bytes);
+      isWritten[field] = !isAbsent && offsets[given] >= 0 && write(fromTypes[given], types[field], bytes, offsets[given], target);
+      if (isAbsent && isOptional[field]) {
+        byte[] filler = Values.filler(types[field]);
+        target.writeRaw(filler, 0, filler.length);
+      } else if (!isWritten[field]) {
+        if (!type.isDispensable(field)) {
           failedField = field;
           return false;
         }
@@ -100,6 +137,18 @@ public final class Conversion {
       }
     }
     return true;
+  }
+
+  /** Whether the source says that an optional field has no value. A lost key shows it by its filler. */
+  private boolean isAbsent(int given, byte[] bytes) {
+    int presence = fromPresences[given];
+    if (presence < 0 || offsets[given] < 0) {
+      return false;
+    }
+    byte[] filler = Values.filler(FieldType.KEY);
+    return offsets[presence] >= 0
+        ? bytes[offsets[presence]] == 0
+        : Arrays.equals(bytes, offsets[given], offsets[given] + Keys.length(bytes, offsets[given]), filler, 0, filler.length);
   }
 
   private boolean write(
@@ -149,6 +198,8 @@ public final class Conversion {
     String name = from.name() + "." + wanted.name();
     if (fromFields[field] < 0) {
       return name + " is missing";
+    } else if (fromTypes[fromFields[field]] == wanted.type()) {
+      return name + " is left out, and the rules do not declare it as optional";
     }
     return "%s is sent as %s and does not fit the declared %s"
         .formatted(name, fromTypes[fromFields[field]].keyword(), wanted.type().keyword());
@@ -156,7 +207,7 @@ public final class Conversion {
 
   /** The source's fields that the rules do not declare, as {@code type.field}. */
   List<String> undeclaredFields() {
-    return from.fields().stream()
+    return from.declaredFields().stream()
         .filter(field -> type.schema().indexOf(field.name()) < 0)
         .map(field -> from.name() + "." + field.name())
         .toList();

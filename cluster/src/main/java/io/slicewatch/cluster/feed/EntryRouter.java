@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneRecords;
@@ -72,6 +73,7 @@ final class EntryRouter implements LaneRecords {
   private final EventCursor cursor = new EventCursor();
   private final ByteWriter converted = new ByteWriter(256);
   private final List<Keyless> keyless = new ArrayList<>();
+  private final Frame frame = new Frame();
   private Router router;
   private @Nullable LaneFrontier frontier;
   private boolean counting;
@@ -174,6 +176,9 @@ final class EntryRouter implements LaneRecords {
     for (Conversion conversion : plan.conversions) {
       int type = conversion.type.index();
       if (conversion.verbatim) {
+        if (flags == 0 && isIgnored(conversion, timeNs, bytes, offset)) {
+          continue;
+        }
         sample(conversion.type, flags, timeNs, source, sequence, bytes, offset);
         router.route(
             type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
@@ -191,6 +196,9 @@ final class EntryRouter implements LaneRecords {
         }
         newFlags = EventBlock.LOST;
       }
+      if (newFlags == 0 && isIgnored(conversion, timeNs, converted.array(), 0)) {
+        continue;
+      }
       int size = converted.size();
       if (traceOffset >= 0) {
         converted.writeRaw(bytes, traceOffset, EventBlock.TRACE_ID_BYTES);
@@ -200,6 +208,15 @@ final class EntryRouter implements LaneRecords {
       sample(conversion.type, newFlags, timeNs, source, sequence, fields, 0);
       router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace);
     }
+  }
+
+  /** Whether an event fails its declaration's {@code if}. It is then counted. */
+  private boolean isIgnored(Conversion conversion, long timeNs, byte[] fields, int offset) {
+    boolean fails = conversion.rejects(fields, offset, frame);
+    if (fails && counting && conversion.type.mayApplyAt(timeNs)) {
+      shared.undeclaredEvents.of(conversion.type.name() + ", whose 'if' does not hold").events++;
+    }
+    return fails;
   }
 
   private void sample(

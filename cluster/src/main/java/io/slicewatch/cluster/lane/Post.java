@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
@@ -169,6 +170,20 @@ public record Post(
       List<Line> lines) {
     Part withoutLines() {
       return new Part(source, numbering, incarnation, firstSequence, ownTimes, List.of());
+    }
+
+    /** How many records its lines come from. The events of one record have one number. */
+    int records() {
+      return (int) IntStream.range(0, lines.size()).filter(this::startsRecord).count();
+    }
+
+    /** How many lines its first few records have. */
+    int linesOf(long records) {
+      return IntStream.range(0, lines.size()).filter(this::startsRecord).skip(records).findFirst().orElse(lines.size());
+    }
+
+    private boolean startsRecord(int line) {
+      return line == 0 || lines.get(line).number != lines.get(line - 1).number;
     }
 
     Part withAnothersKey() {

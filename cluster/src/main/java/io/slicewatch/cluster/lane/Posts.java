@@ -174,7 +174,7 @@ final class Posts {
       }
       return continues ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
     } else if (part.numbering() != Post.Numbering.CLIENT) {
-      boolean isSameBody = first + part.lines().size() == known.nextSequence;
+      boolean isSameBody = first + part.records() == known.nextSequence;
       return isSameBody ? null : Post.Conflict.Cause.KEY_REUSED;
     } else if (first < known.firstSequence && !part.lines().isEmpty()) {
       return Post.Conflict.Cause.FORGOTTEN;
@@ -235,8 +235,10 @@ final class Posts {
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.open(post, part, nowNs);
     long lastNs = writer.write(part, repeats, afterLastTag(part, source), source);
+    // Events that outnumber their records take the next post's numbers, so that must be later.
+    lastNs += part.records() < part.lines().size() ? 1 : 0;
     lastNs = repeats == part.lines().size() ? source.lastNs : lastNs;
-    sources.wrote(source, writer, part.firstSequence() + part.lines().size(), lastNs, 0);
+    sources.wrote(source, writer, part.firstSequence() + part.records(), lastNs, 0);
     watch.promised(source, source.impliedPromiseNs(), nowNs);
     sources.finish(part, source, nowNs);
     return writer.refused();
@@ -273,7 +275,7 @@ final class Posts {
       numbered = hasTimes ? onItsOwnClock(numbered, first, stamps) : numbered;
       lastNs = Math.max(lastNs, writer.write(numbered, repeats, fromNs, source));
     }
-    long next = first.firstSequence() + first.lines().size();
+    long next = first.firstSequence() + first.records();
     sources.wrote(source, writer, next, lastNs, lastNs);
     return writer.refused();
   }
@@ -375,6 +377,6 @@ final class Posts {
   private static int repeats(Post.Part part, @Nullable Source known) {
     return known == null
         ? 0
-        : Math.clamp(known.nextSequence - part.firstSequence(), 0, part.lines().size());
+        : part.linesOf(Math.max(0, known.nextSequence - part.firstSequence()));
   }
 }

@@ -130,7 +130,8 @@ final class Relays {
 
   /**
    * The first part has the events without a source, and each other part has one source's. All are
-   * numbered from the log's position, which advances by at least one for each event.
+   * numbered from the log's position, which advances by at least one for each record. Events
+   * that outnumber their records take the next batch's numbers, so they are kept apart from it.
    */
   private void write(Post post, Post.Relay relay, PostWriter writer, Source owner) {
     Post.Part log = post.parts().getFirst();
@@ -138,6 +139,9 @@ final class Relays {
       writeInOrder(log, owner.info.incarnation(), writer, owner);
     } else {
       Post.Part unnamed = log.numbered(incarnationOf(log, log, UNNAMED), log.firstSequence());
+      if (log.records() < log.lines().size()) {
+        unnamed = log.numbered(Hashing.komihash5_0().hashLongLongToLong(unnamed.incarnation(), log.firstSequence()), log.firstSequence());
+      }
       writer.write(unnamed.unordered(Post.Line::timeNs), 0, 0, owner);
     }
     for (Post.Part named : post.parts().subList(1, post.parts().size())) {
@@ -157,6 +161,7 @@ final class Relays {
     Source older = draft.state().find(PostedSources.info(part), 0);
     long beforeNs = Math.max(draft.state().lastTimes().of(key), older == null ? 0 : older.lastNs);
     long lastNs = writer.write(part, 0, beforeNs, owner);
+    lastNs += part.records() < part.lines().size() ? 1 : 0;
     if (lastNs > beforeNs) {
       draft.note(new Note.Reached(key, lastNs));
     }

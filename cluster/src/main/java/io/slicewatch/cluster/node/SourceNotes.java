@@ -23,7 +23,7 @@ final class SourceNotes {
             .filter(event -> !present.typesNamed(event.name()).isEmpty())
             .map(event -> present.latestType(event.name()))
             .filter(type ->
-                !type.optionalFields().isEmpty()
+                !type.dispensableFields().isEmpty()
                     || !type.declaration().equals(next.declaration(type.name())))
             .toList();
     if (affected.isEmpty()) {
@@ -48,11 +48,11 @@ final class SourceNotes {
     for (int i = 0; i < fields.size(); i++) {
       EventSchema.Field field = fields.get(i);
       int old = before.schema().indexOf(field.name());
-      if (after.isOptional(i)) {
+      if (after.isDispensable(i) || field.isPresence() || (after.schema().isOptional(i) && old < 0)) {
         continue;
       }
       if (old < 0
-          || before.isOptional(old)
+          || (!after.schema().isOptional(i) && (before.isDispensable(old) || before.schema().isOptional(old)))
           || !Conversion.converts(before.fieldTypes()[old], field.type())) {
         notes.add(
             "Every %s must now have the %s field %s. One that lacks it is refused, and is a gap for every rule that uses %1$s."

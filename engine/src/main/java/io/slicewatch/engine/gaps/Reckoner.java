@@ -64,6 +64,12 @@ final class Reckoner {
               timeNs.low() >= edit.fromNs() ? 1 : 0, timeNs.high() >= edit.fromNs() ? 1 : 0);
       case Expr.Round round -> rounded(round, facts);
       case Expr.During during -> shown(during, facts);
+      case Expr.Abs abs -> size(abs, facts);
+      case Expr.In in -> value(in.asComparisons(), facts);
+      case Expr.Like like -> {
+        Value text = requireNonNull(value(like.operand(), facts));
+        yield text.isExact() ? Value.of(like.accepts(text.text()) ? 1 : 0) : Value.EITHER;
+      }
       case Expr.Negate negate when negate.saturates() ->
           saturating(Operator.SUBTRACT, new Expr.IntLiteral(0), negate.operand(), facts);
       case Expr.Binary binary when binary.saturates() ->
@@ -236,6 +242,17 @@ final class Reckoner {
     OptionalLong result = Fraction.round(round, numbers);
     mayOverflow |= result.isEmpty();
     return result.isPresent() ? Value.of(result.getAsLong()) : null;
+  }
+
+  private @Nullable Value size(Expr.Abs abs, Facts facts) {
+    Value of = value(abs.operand(), facts);
+    if (of == null || (of.high() == Long.MIN_VALUE && !abs.saturates())) {
+      mayOverflow |= of != null;
+      return null;
+    }
+    long low = Math.max(of.low(), -Long.MAX_VALUE);
+    long high = Math.max(of.high(), low);
+    return Value.between(Math.max(0, Math.max(low, -high)), Math.max(high, -low));
   }
 
   /** The text that a part of an edited message adds. */

@@ -163,7 +163,7 @@ final class SnapshotWriter implements Snapshot {
 
   /** The parameter that gives the top bits of a position. */
   private static int leader(Table table) {
-    return table.run.rule.layout().order()[0];
+    return table.mask == 0 ? -1 : table.run.rule.layout().order()[0];
   }
 
   /** Writes some pages of one table, and returns how many. */

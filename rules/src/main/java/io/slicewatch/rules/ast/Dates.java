@@ -45,8 +45,9 @@ public final class Dates {
       } else if (events.contains(event) && line.guard() != null) {
         line.guard()
             .forEach(part -> {
-              if (part instanceof Expr.Binary binary
-                  && binary.type() != binary.left().type()
+              Expr test = part instanceof Expr.In in ? in.asComparisons() : part;
+              if (test instanceof Expr.Binary binary
+                  && (binary.type() != binary.left().type() || part instanceof Expr.In)
                   && !binary.operator().isArithmetic()
                   && dates.areReadAmong(binary::forEach)) {
                 comparisons.add(binary);
@@ -113,6 +114,8 @@ public final class Dates {
   private boolean scalesInstant(Expr expr) {
     return switch (expr) {
       case Expr.Round round -> shift(round.operand()) != 0;
+      case Expr.Abs abs -> shift(abs.operand()) != 0;
+      case Expr.In in -> shift(in.operand()) != 0;
       case Expr.Binary binary
           when binary.operator() == Expr.Operator.MULTIPLY
               || binary.operator() == Expr.Operator.DIVIDE ->

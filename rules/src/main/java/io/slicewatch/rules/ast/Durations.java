@@ -70,7 +70,7 @@ public final class Durations {
                 part instanceof Expr.Binary comparison
                         && comparison.type() != comparison.left().type()
                     ? sum(reachNs(comparison.left()), reachNs(comparison.right()))
-                    : 0)
+                    : part instanceof Expr.In ? ENDLESS : 0)
             .max()
             .orElse(0);
   }

@@ -1,5 +1,8 @@
 package io.slicewatch.rules.ast;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.math.RoundingMode;
 import java.util.Locale;
@@ -24,6 +27,15 @@ public sealed interface Expr {
       case Negate negate -> negate.operand().forEach(visitor);
       case Not not -> not.operand().forEach(visitor);
       case Round round -> round.operand().forEach(visitor);
+      case Abs abs -> abs.operand().forEach(visitor);
+      case In in -> {
+        in.operand().forEach(visitor);
+        in.options().forEach(visitor);
+      }
+      case Like like -> {
+        like.operand().forEach(visitor);
+        visitor.accept(like.pattern());
+      }
       case During during -> during.part().forEach(visitor);
       case Binary binary -> {
         binary.left().forEach(visitor);
@@ -36,7 +48,8 @@ public sealed interface Expr {
   /** Whether an expression has an arithmetic operator, without which it cannot overflow. */
   static boolean hasArithmetic(Expr expr) {
     return switch (expr) {
-      case Negate _, Round _ -> true;
+      case Negate _, Round _, Abs _ -> true;
+      case In in -> hasArithmetic(in.operand());
       case Not not -> hasArithmetic(not.operand());
       case Binary binary ->
           binary.operator().isArithmetic()
@@ -86,8 +99,12 @@ public sealed interface Expr {
     }
   }
 
-  /** A field of the event that is being applied. */
-  record FieldRef(String name, FieldType type) implements Expr {}
+  /** A field of the event that is being applied. {@code has(x)} is the field for x's presence. */
+  record FieldRef(String name, FieldType type) implements Expr {
+    public EventSchema.Field field() {
+      return new EventSchema.Field(name, type);
+    }
+  }
 
   /** The variable at {@code index} in {@link Rule#variables()}. */
   record VariableRef(int index, String name, FieldType type) implements Expr {}
@@ -102,6 +119,42 @@ public sealed interface Expr {
 
   /** Unary minus. */
   record Negate(Expr operand, FieldType type, boolean saturates) implements Expr {}
+
+  /** The size of a number. */
+  record Abs(Expr operand, FieldType type, boolean saturates) implements Expr {}
+
+  /** Whether a value equals one of some literals. */
+  record In(Expr operand, List<Literal> options) implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.BOOL;
+    }
+
+    /** The same test as comparisons that are joined by {@code or}. */
+    public Expr asComparisons() {
+      int count = options.size();
+      return count == 1
+          ? new Binary(Operator.EQUAL, operand, options.getFirst(), FieldType.BOOL)
+          : new Binary(
+              Operator.OR,
+              new In(operand, options.subList(0, count / 2)).asComparisons(),
+              new In(operand, options.subList(count / 2, count)).asComparisons(),
+              FieldType.BOOL);
+    }
+  }
+
+  /** Whether a whole text fits a pattern. See {@link Wildcards}. */
+  record Like(Expr operand, TextLiteral pattern) implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.BOOL;
+    }
+
+    public boolean accepts(String text) {
+      byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+      return new Wildcards(pattern.value()).matches(utf8, 0, utf8.length);
+    }
+  }
 
   /** Logical negation. */
   record Not(Expr operand) implements Expr {

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.ast;
 
+import java.util.Map;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A rule that has passed every check.
  *
- * @param parameters in the order written
+ * @param parameters in the order written. A rule {@code per all} has none
  * @param triggers every trigger that a line names, once each, in order of first appearance
+ * @param conditions by event, the {@code if} of its declaration. Every line for that event has it
+ *     at the start of its guard, so a dropped event may turn out to have been none
  * @param states the first is the state of a fresh instance
  * @param text the rule as it was written, with its comments
  * @param outline null unless the rule is a one-line form. Then it is the simpler machine from which
@@ -20,6 +23,7 @@ public record Rule(
     RuleInfo info,
     List<Variable> variables,
     List<Trigger> triggers,
+    Map<String, Expr> conditions,
     List<State> states,
     String text,
     Place place,
@@ -38,7 +42,7 @@ public record Rule(
 
   public Rule withStates(List<State> others) {
     return new Rule(
-        name, parameters, info, variables, triggers, List.copyOf(others), text, place, outline);
+        name, parameters, info, variables, triggers, conditions, List.copyOf(others), text, place, outline);
   }
 
   /** Whether this is a form "at most N" with N over 1. One more event never spares it a failure. */
@@ -48,7 +52,7 @@ public record Rule(
 
   /** The one-line form that has these states, and this rule for its outline. */
   public Rule asOutlineOf(List<State> exact) {
-    return new Rule(name, parameters, info, variables, triggers, exact, text, place, this);
+    return new Rule(name, parameters, info, variables, triggers, conditions, exact, text, place, this);
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */

@@ -31,6 +31,11 @@ public record Transition(
   /** One part of a {@code set}. An int that is given to a decimal widens, and may overflow. */
   public record Assignment(Expr.VariableRef variable, Expr value) {}
 
+  /** The same line for other triggers. */
+  public Transition withTriggers(List<Trigger> others) {
+    return new Transition(others, guard, assignments, failure, target, place);
+  }
+
   /** Visits every expression that the line evaluates, and every one inside those. */
   public void forEachExpr(Consumer<Expr> visitor) {
     if (guard != null) {

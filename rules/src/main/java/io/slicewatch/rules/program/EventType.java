@@ -26,13 +26,13 @@ public final class EventType {
   /** One NUL character, the least int, and a bool that is neither false nor true. */
   private static final byte[] ABSENT_TEXT = {1, 0};
 
-  private static final byte[] ABSENT_KEY = packed("\0");
+  private static final byte[] ABSENT_KEY = Values.filler(FieldType.KEY);
   private static final byte[] ABSENT_NUMBER = {-1, -1, -1, -1, -1, -1, -1, -1, -1, 1};
   private static final byte[] ABSENT_BOOL = {2};
 
   private final int index;
   private final EventDeclaration declaration;
-  private final Set<String> optionalFields;
+  private final Set<String> dispensableFields;
   private final EventSchema schema;
   private final FieldType[] fieldTypes;
   private Route[] routes = {};
@@ -41,18 +41,20 @@ public final class EventType {
   /** Whether some route binds each field. */
   private final boolean[] isBound;
 
-  EventType(int index, EventDeclaration declaration, Set<String> optionalFields) {
+  EventType(int index, EventDeclaration declaration, Set<String> dispensableFields) {
     this.index = index;
     this.declaration = declaration;
-    this.optionalFields = Set.copyOf(optionalFields);
+    this.dispensableFields = Set.copyOf(dispensableFields);
     this.schema = declaration.schema();
     this.fieldTypes = schema.types();
     this.isBound = new boolean[fieldTypes.length];
   }
 
-  private static byte[] packed(String key) {
-    byte[] packed = new byte[Keys.MAX_PACKED_BYTES];
-    return Arrays.copyOf(packed, Keys.pack(key, packed, 0));
+  /** A type that is in no program, and of which every field is decoded. */
+  static EventType wholly(EventDeclaration declaration) {
+    EventType type = new EventType(-1, declaration, Set.of());
+    type.usedCells = FIELD_CELLS * type.fieldTypes.length;
+    return type;
   }
 
   void connect(List<Route> routes) {
@@ -88,13 +90,13 @@ public final class EventType {
    * Whether an event may lack a field: no rule uses it, and sources may still follow a declaration
    * that did not have it. The event then holds {@link #absent} in its place.
    */
-  public boolean isOptional(int field) {
-    return optionalFields.contains(schema.fields().get(field).name());
+  public boolean isDispensable(int field) {
+    return dispensableFields.contains(schema.fields().get(field).name());
   }
 
-  /** The names of the optional fields. */
-  public Set<String> optionalFields() {
-    return optionalFields;
+  /** The names of the dispensable fields. */
+  public Set<String> dispensableFields() {
+    return dispensableFields;
   }
 
   /** The encoded value that stands for a missing field. The caller must not change the array. */
@@ -107,11 +109,22 @@ public final class EventType {
     };
   }
 
-  /** Whether the field that is encoded at an offset stands for a missing one. */
-  public boolean isAbsent(int field, byte[] bytes, int offset) {
+  /**
+   * Whether a field is one that the user declared, and an event has a value for it.
+   *
+   * @param offsets from {@link #locateFields}
+   */
+  public boolean hasValue(int field, byte[] bytes, int[] offsets) {
+    int presence = schema.presenceOf(field);
+    int offset = offsets[field];
+    if (offset < 0 || schema.fields().get(field).isPresence()) {
+      return false;
+    } else if (presence >= 0 && offsets[presence] >= 0) {
+      return bytes[offsets[presence]] != 0;
+    }
     byte[] absent = absent(field);
     int end = offset + Values.length(fieldTypes[field], bytes, offset);
-    return isOptional(field) && Arrays.equals(bytes, offset, end, absent, 0, absent.length);
+    return (presence < 0 && !isDispensable(field)) || !Arrays.equals(bytes, offset, end, absent, 0, absent.length);
   }
 
   /** The types of the fields, in order. The caller must not change the array. */

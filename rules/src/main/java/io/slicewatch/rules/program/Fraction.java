@@ -37,6 +37,7 @@ public final class Fraction {
 
   private static void addInputs(Expr expr, List<Expr> inputs) {
     switch (expr) {
+      case Expr.Abs abs -> addInputs(abs.operand(), inputs);
       case Expr.Negate negate -> addInputs(negate.operand(), inputs);
       case Expr.Binary binary -> {
         addInputs(binary.left(), inputs);
@@ -70,6 +71,7 @@ public final class Fraction {
 
   private static Fraction of(Expr expr, PrimitiveIterator.OfLong inputs) {
     return switch (expr) {
+      case Expr.Abs abs -> of(abs.operand(), inputs).abs();
       case Expr.Negate negate -> of(negate.operand(), inputs).negate();
       case Expr.Binary binary -> {
         Fraction left = of(binary.left(), inputs);
@@ -92,6 +94,10 @@ public final class Fraction {
 
   private Fraction negate() {
     return new Fraction(numerator.negate(), denominator);
+  }
+
+  private Fraction abs() {
+    return new Fraction(numerator.abs(), denominator.abs());
   }
 
   private Fraction inverse() {

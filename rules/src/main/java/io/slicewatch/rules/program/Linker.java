@@ -26,7 +26,7 @@ import java.util.TreeSet;
  * that it had when it was replaced.
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
- * lacks is {@linkplain EventType#isOptional optional} for as long as no rule uses it.
+ * lacks is {@linkplain EventType#isDispensable dispensable} for as long as no rule uses it.
  */
 final class Linker {
   final List<EventType> types = new ArrayList<>();
@@ -150,22 +150,22 @@ final class Linker {
   }
 
   private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
-    Set<String> optional = new TreeSet<>();
+    Set<String> dispensable = new TreeSet<>();
     for (EventSchema.Field field : event.schema().fields()) {
-      if (!Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
-        optional.add(field.name());
+      if (!field.isPresence() && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
+        dispensable.add(field.name());
       }
     }
-    if (!optional.isEmpty()) {
-      users.forEach(version -> optional.removeAll(version.fieldsUsed(event.name())));
+    if (!dispensable.isEmpty()) {
+      users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name())));
     }
     List<EventType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (EventType type : named) {
-      if (type.declaration().equals(event) && type.optionalFields().equals(optional)) {
+      if (type.declaration().equals(event) && type.dispensableFields().equals(dispensable)) {
         return type;
       }
     }
-    EventType type = new EventType(types.size(), event, optional);
+    EventType type = new EventType(types.size(), event, dispensable);
     types.add(type);
     named.add(type);
     return type;

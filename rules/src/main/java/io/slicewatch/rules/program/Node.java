@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.ast.Wildcards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +36,10 @@ final class Node {
     COMPARE_TEXT,
     ARITHMETIC,
     SATURATING,
-    ROUND
+    ROUND,
+    ABS,
+    IN,
+    LIKE
   }
 
   /** A rounding function, and its {@linkplain Fraction#inputs inputs}. */
@@ -58,6 +62,8 @@ final class Node {
   private @Nullable Node left;
   private @Nullable Node right;
   private @Nullable Rounded rounded;
+  private @Nullable Options options;
+  private @Nullable Wildcards pattern;
 
   private Node(Op op, FieldType type, long operand) {
     this.op = op;
@@ -110,6 +116,23 @@ final class Node {
             new Rounded(
                 round,
                 Fraction.inputs(round).stream().map(input -> compile(input, event)).toList());
+        yield node;
+      }
+      case Expr.Abs abs -> {
+        Node node = new Node(Op.ABS, type, abs.saturates() ? 1 : 0);
+        node.left = compile(abs.operand(), event);
+        yield node;
+      }
+      case Expr.In in -> {
+        Node node = new Node(Op.IN, type, 0);
+        node.left = compile(in.operand(), event);
+        node.options = new Options(in);
+        yield node;
+      }
+      case Expr.Like like -> {
+        Node node = new Node(Op.LIKE, type, 0);
+        node.left = compile(like.operand(), event);
+        node.pattern = new Wildcards(like.pattern().value());
         yield node;
       }
       case Expr.During during -> compile(during.part(), event);
@@ -209,6 +232,8 @@ final class Node {
     Node first = requireNonNull(left);
     if (op == Op.NOT) {
       return first.number(frame) ^ 1;
+    } else if (right == null) {
+      return call(first, frame);
     }
     Node second = requireNonNull(right);
     if (op == Op.COMPARE_TEXT) {
@@ -227,6 +252,19 @@ final class Node {
                   ? Arithmetic.compareIntToDecimal(a, second.number(frame))
                   : -Arithmetic.compareIntToDecimal(second.number(frame), a));
     };
+  }
+
+  private long call(Node argument, Frame frame) {
+    if (pattern != null) {
+      Text text = argument.text(frame, frame.left);
+      return pattern.matches(text.bytes, text.offset, text.length) ? 1 : 0;
+    } else if (options != null) {
+      boolean isListed = argument.isText ? options.has(argument.text(frame, frame.left)) : options.has(argument.number(frame));
+      return isListed ? 1 : 0;
+    }
+    long value = argument.number(frame);
+    frame.overflowed |= value == Long.MIN_VALUE && operand == 0;
+    return value == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(value);
   }
 
   private long accepts(int sign) {

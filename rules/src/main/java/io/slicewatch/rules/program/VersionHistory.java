@@ -130,6 +130,7 @@ final class VersionHistory {
             line.forEachExpr(expr -> {
               if (expr instanceof Expr.FieldRef field) {
                 used.add(field.name());
+                used.add(field.field().declaredName());
               }
             });
           }

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.Map;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -41,12 +42,13 @@ final class FormMachine {
   private final Machine machine =
       new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
 
-  private FormMachine(Form form, @Nullable Triggers triggers) {
+  private FormMachine(Form form, @Nullable Triggers triggers, Map<String, FieldType> types) {
     this.form = form;
     this.triggers = triggers;
     state("start");
     switch (form.sentence()) {
       case Form.FollowedBy sentence -> followedBy(sentence);
+      case Form.MatchedBy sentence -> matchedBy(sentence, types);
       case Form.NeverBoth sentence -> neverBoth(sentence);
       case Form.OnlyAfter sentence -> onlyAfter(sentence);
       case Form.NoneAfter sentence -> noneAfter(sentence);
@@ -56,13 +58,14 @@ final class FormMachine {
     }
   }
 
-  static Machine outline(Form form) {
-    return new FormMachine(form, null).machine;
+  /** The outline, given the types of the fields that it keeps, as far as they are known. */
+  static Machine outline(Form form, Map<String, FieldType> types) {
+    return new FormMachine(form, null, types).machine;
   }
 
   /** The machine that runs, given the triggers of an outline that has no errors. */
-  static Machine exact(Form form, Triggers triggers) {
-    return new FormMachine(form, triggers).machine;
+  static Machine exact(Form form, Triggers triggers, Map<String, FieldType> types) {
+    return new FormMachine(form, triggers, types).machine;
   }
 
   private void followedBy(Form.FollowedBy sentence) {
@@ -89,6 +92,36 @@ final class FormMachine {
       on(other, message, DONE);
       on(triggers == null ? Events.NONE : first, null, "waiting");
       timeOut(sentence.forNs(), null);
+    }
+  }
+
+  /** Whichever record comes first is kept, and a repeat of it is ignored. */
+  private void matchedBy(Form.MatchedBy sentence, Map<String, FieldType> types) {
+    List<Events> sides = List.of(sentence.one(), sentence.other());
+    List<Assign> keep = new ArrayList<>();
+    for (Token field : sentence.fields()) {
+      FieldType type = types.getOrDefault(field.text(), FieldType.INT);
+      Expr.Literal initial =
+          switch (type) {
+            case KEY, TEXT -> new Expr.TextLiteral("");
+            case INT, DECIMAL -> new Expr.IntLiteral(0);
+            case BOOL -> new Expr.BoolLiteral(false);
+          };
+      keep.add(new Assign(variable("_" + field.text(), type, initial), new Syntax.Name(field)));
+    }
+    on(sides.get(0), null, keep, null, seen(sides, 0));
+    on(sides.get(1), null, keep, null, seen(sides, 1));
+    for (int i = 0; i < 2; i++) {
+      Events awaited = sides.get(1 - i);
+      state(seen(sides, i));
+      for (Assign kept : keep) {
+        Term differs = new Syntax.Binary(kept.value().token(), Operator.NOT_EQUAL, kept.value(), new Syntax.Name(kept.variable()));
+        String message = "%s and %s differ in %s".formatted(sides.get(0).names(), sides.get(1).names(), kept.value().token().text());
+        on(awaited, differs, List.of(), message, DONE);
+      }
+      on(awaited, null, DONE);
+      String late = "no " + awaited.names() + " within " + RuleText.duration(sentence.withinNs());
+      timeOut(sentence.withinNs(), late + " of " + sides.get(i).names());
     }
   }
 

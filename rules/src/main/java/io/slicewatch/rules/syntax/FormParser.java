@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.ArrayList;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Form.Sentence;
@@ -12,7 +13,8 @@ import java.util.Set;
 final class FormParser {
   private static final Set<String> VERBS = Set.of("followed", "only", "at", "every");
   private static final String FORMS =
-      "the forms are 'A followed by B within T', 'never both A and B', 'B only after A',"
+      "the forms are 'A followed by B within T', 'A matched by B on FIELD within T',"
+          + " 'never both A and B', 'B only after A',"
           + " 'no B after A until C', 'A at most N times in any T',"
           + " 'A at most N distinct FIELD in any T' and 'A every T'";
 
@@ -55,6 +57,8 @@ final class FormParser {
     Events subject = events();
     if (tokens.accept("followed")) {
       return followedBy(subject);
+    } else if (tokens.accept("matched")) {
+      return matchedBy(subject);
     } else if (tokens.accept("only")) {
       words("after");
       return new Form.OnlyAfter(subject, events(), durationAfter("within"), until());
@@ -65,8 +69,8 @@ final class FormParser {
       return new Form.Every(subject, periodNs, tokens.accept("from") ? events() : subject, until());
     }
     throw tokens.expected(
-        "'followed by', 'only after', 'at most' or 'every'",
-        List.of("followed", "only", "every"),
+        "'followed by', 'matched by', 'only after', 'at most' or 'every'",
+        List.of("followed", "matched", "only", "every"),
         FORMS);
   }
 
@@ -84,6 +88,23 @@ final class FormParser {
           tokens.previous(), "'never both' needs two outcomes", "write 'followed by B or C'");
     }
     return new Form.FollowedBy(first, next, withinNs, true, durationAfter("for"));
+  }
+
+  private Sentence matchedBy(Events one) {
+    words("by");
+    Events other = events();
+    List<Token> fields = new ArrayList<>();
+    if (tokens.accept("on")) {
+      do {
+        Token field = tokens.name("a field");
+        if (fields.stream().anyMatch(known -> known.text().equals(field.text()))) {
+          throw tokens.abandon(field, field.describe() + " is listed twice", "keep one");
+        }
+        fields.add(field);
+      } while (tokens.accept(","));
+    }
+    words("within");
+    return new Form.MatchedBy(one, other, fields, terms.timerDurationNs());
   }
 
   private Sentence atMost(Events counted) {

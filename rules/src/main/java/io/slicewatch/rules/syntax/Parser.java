@@ -81,8 +81,9 @@ final class Parser {
     Token name = tokens.name("an event's name");
     Token spelling = name;
     List<FieldDecl> fields = new ArrayList<>();
+    Term condition = null;
     try {
-      spelling = spelling(name);
+      spelling = tokens.accept("from") ? spelling() : name;
       tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
       if (!tokens.at(")")) {
         do {
@@ -90,25 +91,32 @@ final class Parser {
         } while (tokens.accept(","));
       }
       tokens.expect(")", "put ',' between fields and ')' after the last");
+      condition = tokens.accept("if") ? terms.expression() : null;
+      if (tokens.at("with")) {
+        throw tokens.abandon(tokens.peek(), "this release has no look-ups", "have the event's source send the field");
+      }
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    events.add(new EventDecl(name, spelling, fields, skipped));
+    events.add(new EventDecl(name, spelling, fields, condition, skipped));
   }
 
   private FieldDecl field() {
     Token name = nameAndColon("a field's name");
+    boolean isOptional = tokens.accept("optional");
     boolean isNew = tokens.accept("new");
     if (isNew && !tokens.at("key")) {
       throw tokens.expected("'key'", List.of("key"), "only a key can be new: write 'new key'");
     }
-    return new FieldDecl(typed(name), isNew, spelling(name));
+    Typed field = typed(name);
+    if (!tokens.accept("from")) {
+      return new FieldDecl(field, isOptional, isNew, false, name);
+    }
+    boolean isSum = tokens.accept("sum");
+    return new FieldDecl(field, isOptional, isNew, isSum, spelling());
   }
 
-  private Token spelling(Token name) {
-    if (!tokens.accept("from")) {
-      return name;
-    }
+  private Token spelling() {
     String fix = "write from \"NAME\", as the JSON or the table spells it";
     Token spelling = tokens.expect(Kind.STRING, "a string", fix);
     if (spelling.text().isEmpty()) {
@@ -147,7 +155,7 @@ final class Parser {
       info = info();
       if (tokens.at("expect")) {
         form = new FormParser(tokens, terms, this).parse();
-        machine = FormMachine.outline(form);
+        machine = FormMachine.outline(form, Map.of());
         tokens.expect("}", "a rule has one 'expect', and nothing after it");
       } else {
         body(machine);

@@ -1,5 +1,7 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.EventDeclaration;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.Spelling;
@@ -35,6 +37,8 @@ final class RuleChecker {
   private final Errors errors;
   private final List<String> parameters = new ArrayList<>();
   private final Triggers triggers;
+  private final Map<String, EventDeclaration> declarations;
+  private final Map<String, Expr> conditions = new HashMap<>();
   private final Map<String, EventSchema> ruleEvents = new LinkedHashMap<>();
   private final Map<String, Integer> stateIndexes = new LinkedHashMap<>();
   private final List<Variable> variables = new ArrayList<>();
@@ -46,7 +50,8 @@ final class RuleChecker {
   private boolean arrowsResolved = true;
 
   RuleChecker(
-      RuleDecl declared, Map<String, EventSchema> events, Set<String> brokenEvents, Errors errors) {
+      RuleDecl declared, Map<String, EventSchema> events, Map<String, EventDeclaration> declarations, Set<String> brokenEvents, Errors errors) {
+    this.declarations = declarations;
     this.declared = declared;
     this.errors = errors;
     this.triggers = new Triggers(parameters, events, brokenEvents, errors);
@@ -72,6 +77,7 @@ final class RuleChecker {
             declared.info(),
             List.copyOf(variables),
             List.copyOf(triggers.firstUse.keySet()),
+            Map.copyOf(conditions),
             List.copyOf(states),
             declared.text(),
             declared.name().place(),
@@ -93,7 +99,7 @@ final class RuleChecker {
   }
 
   private void declareNames() {
-    for (Token parameter : declared.parameters()) {
+    for (Token parameter : isPerAll() ? List.<Token>of() : declared.parameters()) {
       if (parameters.contains(parameter.text())) {
         errors.add(parameter, "parameter " + parameter.describe() + " is listed twice", "keep one");
       } else {
@@ -112,6 +118,20 @@ final class RuleChecker {
         schemas(line).forEach(event -> ruleEvents.put(event.name(), event));
       }
     }
+  }
+
+  /** The word is not reserved, so it may also be the name of a key. */
+  private boolean isPerAll() {
+    return declared.parameters().size() == 1
+        && declared.parameters().getFirst().is("all")
+        && declared.machine().states().stream()
+            .flatMap(state -> state.on().stream())
+            .flatMap(line -> line.events().stream())
+            .noneMatch(ref -> !ref.renames().isEmpty() || hasKeyCalledAll(triggers.schema(ref)));
+  }
+
+  private static boolean hasKeyCalledAll(@Nullable EventSchema event) {
+    return event != null && event.fields().contains(new EventSchema.Field("all", FieldType.KEY));
   }
 
   private List<EventSchema> schemas(LineDecl line) {
@@ -186,7 +206,8 @@ final class RuleChecker {
 
   private State state(StateDecl state, boolean isFirst) {
     List<Transition> on = new ArrayList<>();
-    state.on().forEach(line -> on.add(transition(line)));
+    Map<Trigger, List<Expr>> passed = new HashMap<>();
+    state.on().forEach(line -> on.addAll(transitions(line, passed)));
     List<Transition> after = new ArrayList<>();
     Deadline deadline = null;
     for (LineDecl line : state.after()) {
@@ -198,7 +219,7 @@ final class RuleChecker {
             "a state's timer lines share one duration",
             "go to another state at the first deadline, and wait there for the rest");
       }
-      after.add(transition(line));
+      after.add(transition(line, List.of(), termChecker(List.of(), false)));
     }
     if (isFirst && !after.isEmpty()) {
       errors.add(
@@ -258,7 +279,13 @@ final class RuleChecker {
     return new TermChecker(variablesByName, events, ruleEvents.values(), namesAreMissing, errors);
   }
 
-  private Transition transition(LineDecl line) {
+  /**
+   * Checks an {@code on} line. It becomes several if its events differ in their conditions, or in
+   * which of the fields that it tests are optional.
+   *
+   * @param passed by trigger, the guards of the state's earlier lines
+   */
+  private List<Transition> transitions(LineDecl line, Map<Trigger, List<Expr>> passed) {
     Set<Trigger> named = new LinkedHashSet<>();
     for (Syntax.EventRef ref : line.events()) {
       Trigger trigger = triggers.resolve(ref);
@@ -267,11 +294,48 @@ final class RuleChecker {
       }
     }
     List<EventSchema> events = schemas(line);
-    TermChecker terms = termChecker(events, events.size() < line.events().size());
+    boolean eventIsMissing = events.size() < line.events().size();
+    if (named.stream().allMatch(this::isPlain)) {
+      return List.of(transition(line, List.copyOf(named), termChecker(events, eventIsMissing)));
+    }
+    Map<Transition, List<Trigger>> alike = new LinkedHashMap<>();
+    for (Trigger trigger : named) {
+      EventDeclaration event = Objects.requireNonNull(declarations.get(trigger.event()));
+      List<Expr> earlier = passed.computeIfAbsent(trigger, _ -> new ArrayList<>());
+      TermChecker terms = termChecker(events, eventIsMissing);
+      terms.setSubject(event.schema());
+      terms.assume(event.condition(), true);
+      earlier.forEach(guard -> terms.assume(guard, false));
+      Transition own = transition(line, List.of(), terms);
+      if (own.guard() != null) {
+        earlier.add(own.guard());
+      }
+      alike.computeIfAbsent(withCondition(own, event), _ -> new ArrayList<>()).add(trigger);
+    }
+    return alike.entrySet().stream().map(each -> each.getKey().withTriggers(List.copyOf(each.getValue()))).toList();
+  }
+
+  private boolean isPlain(Trigger trigger) {
+    EventDeclaration event = Objects.requireNonNull(declarations.get(trigger.event()));
+    return event.condition() == null && event.schema().fields().stream().noneMatch(EventSchema.Field::isPresence);
+  }
+
+  private Transition withCondition(Transition line, EventDeclaration event) {
+    Expr condition = event.condition();
+    if (condition == null) {
+      return line;
+    }
+    conditions.put(event.name(), condition);
+    Expr guard = line.guard() == null ? condition : new Expr.Binary(Expr.Operator.AND, condition, line.guard(), FieldType.BOOL);
+    return new Transition(line.triggers(), guard, line.assignments(), line.failure(), line.target(), line.place());
+  }
+
+  private Transition transition(LineDecl line, List<Trigger> named, TermChecker terms) {
     Expr guard = null;
     if (line.guard() != null) {
       guard = terms.check(line.guard(), FieldType.BOOL, "an 'if'", "compare it with something");
     }
+    terms.assume(guard, true);
     List<Assignment> assignments = assignments(line, terms);
     int target = Transition.STAY;
     if (line.target() != null) {
@@ -282,7 +346,7 @@ final class RuleChecker {
       assignments.add(new Assignment(entryTime, new Expr.Time()));
     }
     return new Transition(
-        List.copyOf(named),
+        named,
         guard,
         List.copyOf(assignments),
         line.failure() == null ? null : message(line.failure(), terms),

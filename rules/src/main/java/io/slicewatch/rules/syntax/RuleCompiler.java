@@ -1,5 +1,7 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -30,7 +32,7 @@ public final class RuleCompiler {
   private final Errors errors = new Errors();
   private final Map<String, EventSchema> events = new LinkedHashMap<>();
   private final Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
-  private final Map<String, Token> eventsBySpelling = new HashMap<>();
+  private final Map<String, EventDecl> eventsBySpelling = new HashMap<>();
   private final Map<String, Token> eventNames = new HashMap<>();
   private final Set<String> brokenEvents = new HashSet<>();
   private final Map<String, Token> ruleNames = new HashMap<>();
@@ -73,50 +75,27 @@ public final class RuleCompiler {
       brokenEvents.add(name);
       return;
     }
-    refuseIf(event.fields().size() > MAX_FIELDS, event.name(), "an event", MAX_FIELDS + " fields");
-    EventDeclaration declaration = declaration(event);
+    long optional = event.fields().stream().filter(Syntax.FieldDecl::isOptional).count();
+    String limit = MAX_FIELDS + " fields" + (optional == 0 ? "" : ", and an optional one counts twice");
+    refuseIf(event.fields().size() + optional > MAX_FIELDS, event.name(), "an event", limit);
+    EventDeclaration declaration = EventChecker.check(event, errors);
     EventDeclaration earlier = declarations.putIfAbsent(name, declaration);
     events.putIfAbsent(name, declaration.schema());
     Token first = eventNames.computeIfAbsent(name, _ -> event.name());
-    Token namesake = eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> event.name());
+    EventDecl namesake = eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> event);
     if (earlier != null && !earlier.equals(declaration)) {
       errors.add(
           event.name(),
           "event '" + name + "' is declared differently at " + first.place(),
           "remove one, or make both 'event " + earlier + "'");
-    } else if (!namesake.text().equals(name)) {
+    } else if (!namesake.name().text().equals(name) && (namesake.condition() == null || event.condition() == null)) {
       errors.add(
           event.spelling(),
-          "event " + namesake.describe() + " at " + namesake.place() + " is spelled like this too",
-          "declare one event, and tell its cases apart with 'if'");
+          "event " + namesake.name().describe() + " at " + namesake.name().place() + " is spelled like this too",
+          "give each an 'if' after its fields, or declare only one");
     }
     refuseIf(
         events.size() > MAX_DECLARATIONS, event.name(), "a rule set", MAX_DECLARATIONS + " events");
-  }
-
-  private EventDeclaration declaration(EventDecl event) {
-    List<EventSchema.Field> fields = new ArrayList<>();
-    List<String> spellings = new ArrayList<>();
-    Set<String> names = new HashSet<>();
-    Set<String> newKeys = new HashSet<>();
-    for (Syntax.FieldDecl declared : event.fields()) {
-      Token name = declared.field().name();
-      if (!names.add(name.text())) {
-        errors.add(name, "field " + name.describe() + " is declared twice", "");
-      } else if (spellings.contains(declared.spelling().text())) {
-        errors.add(declared.spelling(), "another field is spelled like this too", "keep one");
-      }
-      fields.add(new EventSchema.Field(name.text(), declared.field().type()));
-      spellings.add(declared.spelling().text());
-      if (declared.isNew()) {
-        newKeys.add(name.text());
-      }
-    }
-    return new EventDeclaration(
-        new EventSchema(event.name().text(), fields),
-        event.spelling().text(),
-        List.copyOf(spellings),
-        Set.copyOf(newKeys));
   }
 
   private void check(RuleDecl declared) {
@@ -140,11 +119,14 @@ public final class RuleCompiler {
         && !countsText(distinct)) {
       return;
     }
-    RuleChecker checker = new RuleChecker(declared, events, brokenEvents, errors);
+    if (declared.form() != null && declared.form().sentence() instanceof Form.MatchedBy match) {
+      declared = declared.withMachine(FormMachine.outline(declared.form(), typesOf(match)));
+    }
+    RuleChecker checker = new RuleChecker(declared, events, declarations, brokenEvents, errors);
     Rule rule = checker.check();
     if (rule != null && declared.form() != null) {
-      RuleDecl exact = declared.withMachine(FormMachine.exact(declared.form(), checker.triggers()));
-      Rule machine = new RuleChecker(exact, events, brokenEvents, errors).check();
+      RuleDecl exact = declared.withMachine(FormMachine.exact(declared.form(), checker.triggers(), typesOf(declared.form().sentence())));
+      Rule machine = new RuleChecker(exact, events, declarations, brokenEvents, errors).check();
       rule = machine == null ? null : rule.asOutlineOf(machine.states());
     }
     if (rule != null) {
@@ -152,6 +134,19 @@ public final class RuleCompiler {
       countCells(rule);
       refuseIf(tableCells > MAX_TABLE_CELLS, name, "a rule set", MAX_TABLE_CELLS + " table cells");
     }
+  }
+
+  /** The types in which the fields that a sentence compares are kept. */
+  private Map<String, FieldType> typesOf(Form.Sentence sentence) {
+    Map<String, FieldType> types = new HashMap<>();
+    if (sentence instanceof Form.MatchedBy match) {
+      Stream.concat(match.one().refs().stream(), match.other().refs().stream())
+          .map(ref -> events.get(ref.name().text()))
+          .filter(Objects::nonNull)
+          .flatMap(event -> event.fields().stream())
+          .forEach(field -> types.merge(field.name(), field.type(), (a, b) -> TermChecker.takes(b, a) ? b : a));
+    }
+    return types;
   }
 
   /** Without this, the error would be about a variable that the user never wrote. */

@@ -40,8 +40,15 @@ final class Saturation {
     }
   }
 
+  private Saturation() {}
+
   static Rule mark(Rule rule) {
     return rule.withStates(rule.states().stream().map(new Saturation(rule)::mark).toList());
+  }
+
+  /** Does the same for an expression that reads no variable. */
+  static Expr markOfFields(Expr expr) {
+    return new Saturation().mark(expr, false);
   }
 
   private State mark(State state) {
@@ -72,6 +79,8 @@ final class Saturation {
     boolean saturates = expr.type() == FieldType.INT && (feedsTime || isTime(expr));
     return switch (expr) {
       case Expr.Not not -> new Expr.Not(mark(not.operand(), false));
+      case Expr.In in -> new Expr.In(mark(in.operand(), false), in.options());
+      case Expr.Abs abs -> new Expr.Abs(mark(abs.operand(), saturates), abs.type(), saturates);
       case Expr.Negate negate ->
           new Expr.Negate(mark(negate.operand(), saturates), negate.type(), saturates);
       case Expr.Binary binary ->
@@ -91,6 +100,7 @@ final class Saturation {
           case Expr.Time _ -> true;
           case Expr.IntLiteral literal -> literal.isDuration();
           case Expr.VariableRef variable -> timeVariables.get(variable.index());
+          case Expr.Abs abs -> isTime(abs.operand());
           case Expr.Negate negate -> isTime(negate.operand());
           case Expr.Binary binary -> isTime(binary.left()) || isTime(binary.right());
           default -> false;

@@ -14,10 +14,10 @@ final class Syntax {
   record Typed(Token name, FieldType type) {}
 
   /** An event's declaration. A broken one had a syntax error, and may lack fields. */
-  record EventDecl(Token name, Token spelling, List<FieldDecl> fields, boolean broken) {}
+  record EventDecl(Token name, Token spelling, List<FieldDecl> fields, @Nullable Term condition, boolean broken) {}
 
   /** A field. Its spelling is the string after {@code from}, or else its name. */
-  record FieldDecl(Typed field, boolean isNew, Token spelling) {}
+  record FieldDecl(Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling) {}
 
   /**
    * A rule. A broken one had a syntax error, and may lack parts.
@@ -88,6 +88,14 @@ final class Syntax {
   /** A rounding function. It gives an int if it has no places. */
   record Round(Token token, Expr.Rounding rounding, Term operand, @Nullable Integer places)
       implements Term {}
+
+  record Has(Token token, Token name) implements Term {}
+
+  record Abs(Token token, Term operand) implements Term {}
+
+  record In(Token token, Term operand, List<Constant> options) implements Term {}
+
+  record Like(Token token, Term operand, Token pattern) implements Term {}
 
   record Unary(Token token, Term operand) implements Term {}
 

@@ -1,5 +1,8 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.ast.Wildcards;
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and so does every term around it, without a second error.
  */
 final class TermChecker {
+  private static final String LIKE_WITH_LIKE = "compare like with like; a key is text, as in \"42\"";
+
   private final Map<String, Expr.VariableRef> variables;
   private final List<EventSchema> events;
   private final Collection<EventSchema> ruleEvents;
@@ -25,6 +30,12 @@ final class TermChecker {
 
   /** How many rounding functions are around the term that is being checked. */
   private int roundings;
+
+  /** The event whose optional fields count, of those that the line names. */
+  private @Nullable EventSchema subject;
+
+  /** The optional values that are present wherever evaluation has got this far. */
+  private Set<String> present = Set.of();
 
   /**
    * Makes the checker for one line.
@@ -43,6 +54,40 @@ final class TermChecker {
     this.ruleEvents = ruleEvents;
     this.namesAreMissing = namesAreMissing;
     this.errors = errors;
+  }
+
+  /** Goes on for one of the line's events. */
+  void setSubject(EventSchema event) {
+    subject = event;
+  }
+
+  /** Goes on for what is evaluated only if a condition has come out one way. */
+  void assume(@Nullable Expr condition, boolean outcome) {
+    if (condition != null) {
+      present = union(present, presentIf(condition, outcome));
+    }
+  }
+
+  private static Set<String> presentIf(Expr condition, boolean outcome) {
+    return switch (condition) {
+      case Expr.FieldRef read when outcome && read.field().isPresence() ->
+          Set.of(read.field().declaredName());
+      case Expr.Not not -> presentIf(not.operand(), !outcome);
+      case Expr.Binary both when both.operator() == (outcome ? Operator.AND : Operator.OR) ->
+          union(presentIf(both.left(), outcome), presentIf(both.right(), outcome));
+      case Expr.Binary either when either.operator() == (outcome ? Operator.OR : Operator.AND) -> {
+        Set<String> common = new HashSet<>(presentIf(either.left(), outcome));
+        common.retainAll(presentIf(either.right(), outcome));
+        yield common;
+      }
+      default -> Set.of();
+    };
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> others) {
+    Set<String> all = new HashSet<>(some);
+    all.addAll(others);
+    return all;
   }
 
   /** Whether a variable of one type can be given a value of another. */
@@ -66,11 +111,69 @@ final class TermChecker {
     return switch (term) {
       case Syntax.Constant constant -> constant.value();
       case Syntax.Now _ -> new Expr.Time();
-      case Syntax.Name name -> resolve(name);
+      case Syntax.Name name -> read(name);
+      case Syntax.Has has -> has(has);
+      case Syntax.Abs abs -> abs(abs);
+      case Syntax.In in -> in(in);
+      case Syntax.Like like -> like(like);
       case Syntax.Round round -> round(round);
       case Syntax.Unary unary -> unary(unary);
       case Syntax.Binary binary -> binary(binary);
     };
+  }
+
+  private @Nullable Expr read(Syntax.Name term) {
+    Expr value = resolve(term);
+    String name = term.token().text();
+    if (value != null && mayBeAbsent(value) && !present.contains(name)) {
+      return error(term, "'" + name + "' may be absent here", "test it first, as in: if has(" + name + ") and ...");
+    }
+    return value;
+  }
+
+  private boolean mayBeAbsent(Expr value) {
+    return value instanceof Expr.FieldRef field && subject != null && subject.isOptional(subject.indexOf(field.name()));
+  }
+
+  private @Nullable Expr has(Syntax.Has term) {
+    Expr value = resolve(new Syntax.Name(term.name()));
+    if (value == null || !mayBeAbsent(value)) {
+      return value == null ? null : new Expr.BoolLiteral(true);
+    }
+    return new Expr.FieldRef(EventSchema.Field.presenceOf(term.name().text()).name(), FieldType.BOOL);
+  }
+
+  private @Nullable Expr abs(Syntax.Abs term) {
+    Expr operand = check(term.operand());
+    if (operand != null && !isNumber(operand.type())) {
+      return error(term, "'abs' takes a number, not " + operand.type().keyword(), "give it an int or a decimal");
+    }
+    return operand == null ? null : new Expr.Abs(operand, operand.type(), false);
+  }
+
+  private @Nullable Expr in(Syntax.In term) {
+    Expr operand = check(term.operand());
+    if (operand == null) {
+      return null;
+    }
+    for (Syntax.Constant option : term.options()) {
+      FieldType type = option.value().type();
+      if (!takes(operand.type(), type) && !takes(type, operand.type())) {
+        return error(option, "'in' cannot take " + operand.type().keyword() + " and " + type.keyword(), LIKE_WITH_LIKE);
+      }
+    }
+    return new Expr.In(operand, term.options().stream().map(Syntax.Constant::value).toList());
+  }
+
+  private @Nullable Expr like(Syntax.Like term) {
+    Expr operand = check(term.operand(), FieldType.TEXT, "what 'like' takes", "compare a number with < or >");
+    try {
+      var _ = new Wildcards(term.pattern().text());
+    } catch (IllegalArgumentException wrong) {
+      errors.add(term.pattern(), String.valueOf(wrong.getMessage()), "write a backslash itself as \\\\\\\\");
+      return null;
+    }
+    return operand == null ? null : new Expr.Like(operand, new Expr.TextLiteral(term.pattern().text()));
   }
 
   private @Nullable Expr resolve(Syntax.Name term) {
@@ -157,7 +260,12 @@ final class TermChecker {
 
   private @Nullable Expr binary(Syntax.Binary term) {
     Expr left = check(term.left());
+    Set<String> before = present;
+    if (term.operator() == Operator.AND || term.operator() == Operator.OR) {
+      assume(left, term.operator() == Operator.AND);
+    }
     Expr right = check(term.right());
+    present = before;
     if (left == null || right == null) {
       return null;
     }
@@ -176,7 +284,7 @@ final class TermChecker {
           case AND, OR ->
               a == FieldType.BOOL && b == FieldType.BOOL ? null : "make each side a comparison";
           case EQUAL, NOT_EQUAL ->
-              numbers || takes(a, b) ? null : "compare like with like; a key is text, as in \"42\"";
+              numbers || takes(a, b) ? null : LIKE_WITH_LIKE;
           case ADD, SUBTRACT, MULTIPLY, DIVIDE ->
               numbers ? null : "only int and decimal have arithmetic";
           default -> numbers ? null : "keys, text and bools compare with == and != only";
@@ -203,7 +311,7 @@ final class TermChecker {
     return null;
   }
 
-  private static boolean isNumber(FieldType type) {
+  static boolean isNumber(FieldType type) {
     return type == FieldType.INT || type == FieldType.DECIMAL;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.stream.Stream;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -64,7 +65,13 @@ public final class TermParser {
       return new Syntax.Unary(operator(), nested(level));
     }
     Term left = binary(level + 1);
-    boolean chained = false;
+    boolean chained = level == COMPARISON_LEVEL && atMembership(0);
+    if (chained) {
+      left = membership(left);
+    } else if (level == COMPARISON_LEVEL && tokens.at("not") && atMembership(1)) {
+      String word = tokens.peek(1).text();
+      throw tokens.abandon(tokens.peek(), "'not' comes before the whole test", "write not (x " + word + " ...)");
+    }
     for (Operator found = operatorAt(level); found != null; found = operatorAt(level)) {
       Token sign = operator();
       if (chained && level == COMPARISON_LEVEL) {
@@ -76,7 +83,30 @@ public final class TermParser {
       left = new Syntax.Binary(sign, found, left, binary(level + 1));
       chained = true;
     }
+    if (level == COMPARISON_LEVEL && atMembership(0)) {
+      throw tokens.abandon(tokens.peek(), "comparisons do not chain", "join them with 'and'");
+    }
     return left;
+  }
+
+  /** Neither word is reserved, but nothing else can follow a value like this. */
+  private boolean atMembership(int ahead) {
+    return tokens.peek(ahead).is("like") || (tokens.peek(ahead).is("in") && !tokens.peek(ahead + 1).is("any"));
+  }
+
+  private Term membership(Term operand) {
+    Token word = operator();
+    if (word.is("like")) {
+      return new Syntax.Like(word, operand, tokens.expect(Kind.STRING, "a pattern", "write like \"*word*\""));
+    }
+    String fix = "list numbers or strings, as in: code in (\"R01\", \"R09\")";
+    tokens.expect("(", fix);
+    List<Constant> options = new ArrayList<>();
+    do {
+      options.add(literal("a literal", fix));
+    } while (tokens.accept(","));
+    tokens.expect(")", fix);
+    return new Syntax.In(word, operand, options);
   }
 
   private @Nullable Operator operatorAt(int level) {
@@ -120,16 +150,29 @@ public final class TermParser {
       return inner;
     }
     if (tokens.peek().kind() == Kind.NAME) {
-      return tokens.peek(1).is("(") ? rounding() : new Syntax.Name(tokens.take());
+      return tokens.peek(1).is("(") ? function() : new Syntax.Name(tokens.take());
     }
     return literal("a value", "write a field, a variable, a number, a string, true or false");
+  }
+
+  private Term function() {
+    if (!tokens.at("has") && !tokens.at("abs")) {
+      return rounding();
+    }
+    Token name = operator();
+    tokens.take();
+    boolean isHas = name.is("has");
+    Term call = isHas ? new Syntax.Has(name, tokens.name("a field")) : new Syntax.Abs(name, nested(0));
+    tokens.expect(")", isHas ? "'has' takes one name" : "'abs' takes one number");
+    return call;
   }
 
   private Term rounding() {
     List<String> words = Arrays.stream(Expr.Rounding.values()).map(Expr.Rounding::word).toList();
     int index = words.indexOf(tokens.peek().text());
     if (index < 0) {
-      throw tokens.expected("a function", words, "the functions are " + String.join(", ", words));
+      List<String> all = Stream.concat(Stream.of("abs", "has"), words.stream()).toList();
+      throw tokens.expected("a function", all, "the functions are " + String.join(", ", all));
     }
     Token name = operator();
     tokens.take();

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.TreeSet;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -50,12 +51,13 @@ final class Triggers {
     EventSchema event = schema(ref);
     Map<String, String> bound = event == null ? Map.of() : bind(ref, event);
     if (event == null && !brokenEvents.contains(name.text())) {
-      String declare = "declare it: event " + name.text() + "(" + parameters.getFirst() + ": key)";
+      String key = parameters.isEmpty() ? "" : parameters.getFirst() + ": key";
+      String declare = "declare it: event " + name.text() + "(" + key + ")";
       errors.add(
           name,
           "unknown event " + name.describe(),
           Spelling.suggest(name.text(), events.keySet(), declare));
-    } else if (event != null && bound.isEmpty() && errors.count() == errorsBefore) {
+    } else if (event != null && bound.isEmpty() && !parameters.isEmpty() && errors.count() == errorsBefore) {
       errors.add(
           name,
           "event " + name.describe() + " has none of the parameters " + parameters,
@@ -114,6 +116,14 @@ final class Triggers {
                   .formatted(parameter, event.name(), type.keyword()),
               "declare it as '" + parameter + ": key'");
         }
+      }
+    }
+    for (String field : new TreeSet<>(bound.values())) {
+      if (event.isOptional(event.indexOf(field))) {
+        errors.add(
+            ref.name(),
+            "field '%s' of event '%s' is optional, so it cannot be a parameter".formatted(field, event.name()),
+            "remove 'optional', or check the rule per another key");
       }
     }
     return bound;

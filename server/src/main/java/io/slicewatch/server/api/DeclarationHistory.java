@@ -1,5 +1,8 @@
 package io.slicewatch.server.api;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.HashSet;
 import static java.util.Comparator.comparingInt;
 
 import io.slicewatch.rules.EventDeclaration;
@@ -51,10 +54,11 @@ final class DeclarationHistory {
       Set<String> listed,
       Predicate<Route> runs) {}
 
-  /** By spelling, the declarations to try. They have one name. */
-  private record Choices(
-      Map<String, List<EventDeclaration>> read,
-      List<Map<String, List<EventDeclaration>>> outspelt) {}
+  /** One declaration to try. See {@link TypeReading}. */
+  private record Try(EventDeclaration type, List<EventDeclaration> wantedBy) {}
+
+  /** By spelling, the declarations to try. They have one name, unless each has a condition. */
+  private record Choices(Map<String, List<Try>> read, List<Map<String, List<Try>>> outspelt) {}
 
   private final Program program;
   private final UnaryOperator<EventDeclaration> spelt;
@@ -80,7 +84,7 @@ final class DeclarationHistory {
             .getFirst()
             .read
             .forEach((spelling, later) -> {
-              if (!stretch.declared.containsKey(later.getFirst().name())) {
+              if (!stretch.declared.containsKey(later.getFirst().type.name())) {
                 next.read.putIfAbsent(spelling, later);
               }
             });
@@ -120,14 +124,14 @@ final class DeclarationHistory {
   }
 
   private static boolean respells(Stretch before, Stretch after) {
-    Map<String, String> nameBySpelling = new HashMap<>();
-    before.declared.values().stream()
-        .filter(event -> before.listed.contains(event.name()))
-        .forEach(event -> nameBySpelling.put(event.spelling(), event.name()));
+    Map<String, Set<String>> namesBySpelling =
+        before.declared.values().stream()
+            .filter(event -> before.listed.contains(event.name()))
+            .collect(Collectors.groupingBy(EventDeclaration::spelling, Collectors.mapping(EventDeclaration::name, Collectors.toSet())));
     return after.declared.values().stream()
         .filter(event -> after.listed.contains(event.name()))
         .anyMatch(event ->
-            !nameBySpelling.getOrDefault(event.spelling(), event.name()).equals(event.name())
+            !namesBySpelling.getOrDefault(event.spelling(), Set.of(event.name())).contains(event.name())
                 || respells(before.declared.getOrDefault(event.name(), event), event));
   }
 
@@ -174,9 +178,14 @@ final class DeclarationHistory {
               .filter(type -> Arrays.stream(type.routes()).anyMatch(stretch.runs))
               .toList();
       if (stretch.listed.contains(event.name()) || !running.isEmpty()) {
-        List<EventDeclaration> tries = tries(event, running);
-        String spelling = tries.getFirst().spelling();
-        if (chosen.read.putIfAbsent(spelling, tries) != null && !running.isEmpty()) {
+        List<EventDeclaration> wantedBy =
+            Stream.concat(Stream.of(event), running.stream().map(EventType::declaration)).map(spelt).distinct().toList();
+        List<Try> tries = tries(event, running).stream().map(type -> new Try(type, wantedBy)).toList();
+        String spelling = tries.getFirst().type.spelling();
+        List<Try> others = chosen.read.putIfAbsent(spelling, tries);
+        if (others != null && hasCondition(others) && hasCondition(tries)) {
+          chosen.read.put(spelling, Stream.concat(others.stream(), tries.stream()).toList());
+        } else if (others != null && !running.isEmpty()) {
           int rank =
               (int) chosen.outspelt.stream().filter(all -> all.containsKey(spelling)).count();
           if (rank == chosen.outspelt.size()) {
@@ -187,6 +196,10 @@ final class DeclarationHistory {
       }
     }
     return chosen;
+  }
+
+  private static boolean hasCondition(List<Try> tries) {
+    return tries.getFirst().wantedBy.getFirst().condition() != null;
   }
 
   private List<EventDeclaration> tries(EventDeclaration event, List<EventType> running) {
@@ -210,7 +223,7 @@ final class DeclarationHistory {
       // Until a change is in force, what the rules before it took is not refused.
       running.stream()
           .filter(type -> Arrays.stream(type.routes()).anyMatch(DeclarationHistory::isOpen))
-          .map(type -> respelt(required(type), event.spelling()))
+          .map(type -> required(type).withSpelling(event.spelling()))
           .forEach(tries::add);
     }
     return tries.stream()
@@ -238,12 +251,9 @@ final class DeclarationHistory {
   }
 
   private static EventDeclaration required(EventType type) {
-    return type.declaration().without(type.optionalFields());
+    return type.declaration().without(type.dispensableFields());
   }
 
-  private static EventDeclaration respelt(EventDeclaration event, String spelling) {
-    return new EventDeclaration(event.schema(), spelling, event.fieldSpellings(), event.newKeys());
-  }
 
   /**
    * Adds to an event the fields that only the others have.
@@ -254,13 +264,21 @@ final class DeclarationHistory {
       EventDeclaration event, List<EventDeclaration> others, boolean narrows) {
     List<EventSchema.Field> fields = new ArrayList<>(event.schema().fields());
     List<String> spellings = new ArrayList<>(event.fieldSpellings());
+    Set<String> sums = new HashSet<>(event.sums());
     for (EventDeclaration other : others.reversed()) {
       for (int i = 0; i < other.schema().fields().size(); i++) {
         EventSchema.Field field = other.schema().fields().get(i);
         int known = new EventSchema(event.name(), fields).indexOf(field.name());
-        if (known < 0) {
+        if (known < 0 && field.isPresence()) {
+          // A line that one version can do without the field is taken, as a gap for the others.
+          fields.add(field);
+          spellings.add(spellings.get(new EventSchema(event.name(), fields).indexOf(field.declaredName())));
+        } else if (known < 0) {
           fields.add(field);
           spellings.add(other.spelling(i));
+          if (other.isSum(i)) {
+            sums.add(field.name());
+          }
         } else if (narrows
             && field.type() == FieldType.INT
             && fields.get(known).type() == FieldType.DECIMAL) {
@@ -269,23 +287,23 @@ final class DeclarationHistory {
       }
     }
     return new EventDeclaration(
-        new EventSchema(event.name(), fields), event.spelling(), spellings, event.newKeys());
+        new EventSchema(event.name(), fields), event.spelling(), spellings, event.newKeys(), sums, event.condition());
   }
 
   /** Joins the stretches through which a spelling is read alike. */
-  private List<TypeReading> join(Function<Choices, Map<String, List<EventDeclaration>>> part) {
+  private List<TypeReading> join(Function<Choices, Map<String, List<Try>>> part) {
     List<TypeReading> readings = new ArrayList<>();
     Map<String, Long> untilNs = new HashMap<>();
     for (int i = stretches.size() - 1; i >= 0; i--) {
       long fromNs = stretches.get(i).fromNs;
       long endNs = i + 1 < stretches.size() ? stretches.get(i + 1).fromNs : Long.MAX_VALUE;
-      Map<String, List<EventDeclaration>> earlier =
+      Map<String, List<Try>> earlier =
           i > 0 ? part.apply(choices.get(i - 1)) : Map.of();
       part.apply(choices.get(i))
           .forEach((spelling, tries) -> {
             long lastNs = untilNs.computeIfAbsent(spelling, _ -> endNs);
             if (!tries.equals(earlier.get(spelling))) {
-              tries.forEach(type -> readings.add(new TypeReading(type, fromNs, lastNs)));
+              tries.forEach(each -> readings.add(new TypeReading(each.type, each.wantedBy, fromNs, lastNs)));
               untilNs.remove(spelling);
             }
           });

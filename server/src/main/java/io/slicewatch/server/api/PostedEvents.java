@@ -30,6 +30,10 @@ final class PostedEvents implements PostLines {
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
+
+  /** The line on which each record starts. */
+  private final List<Long> recordLines = new ArrayList<>();
+
   private int ignored;
   private int lost;
 
@@ -46,18 +50,22 @@ final class PostedEvents implements PostLines {
     for (int i = 0; i < events.size(); i++) {
       String own = names.name(events.source(i));
       check(i, own, options);
+      if (!events.isSequel(i)) {
+        recordLines.add(events.line(i));
+      }
+      int number = recordLines.size() - 1;
       EventSchema schema;
       if (events.type(i) == Events.UNDECLARED) {
         eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
-        schema = undeclaredType(i < eventNames.size() ? eventNames.get(i) : "", declared);
+        schema = undeclaredType(number < eventNames.size() ? eventNames.get(number) : "", declared);
       } else {
         schema = declared.schemas().get(events.type(i));
-        lost += events.isLost(i) ? 1 : 0;
+        lost += events.isLost(i) && !events.isSequel(i) ? 1 : 0;
       }
       boolean known = events.type(i) != Events.UNDECLARED;
       Post.Line line =
           new Post.Line(
-              i,
+              number,
               declare(schema),
               events.timeNs(i),
               events.tagNs(i),
@@ -92,11 +100,12 @@ final class PostedEvents implements PostLines {
     return events.bytes();
   }
 
+  /** How many records there are. One may be several events. */
   int size() {
-    return events.size();
+    return recordLines.size();
   }
 
-  /** The events of types that no rule file declares. */
+  /** The events of types that no rule file declares, or that fail their declarations' conditions. */
   int ignored() {
     return ignored;
   }
@@ -107,7 +116,7 @@ final class PostedEvents implements PostLines {
   }
 
   long lineOf(int number) {
-    return events.line(number);
+    return recordLines.get(number);
   }
 
   private void check(int event, String own, PostOptions options) {

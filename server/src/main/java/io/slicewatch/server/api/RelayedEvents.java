@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.stream.IntStream;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
@@ -116,7 +117,7 @@ final class RelayedEvents {
         // Its type and time are all that matter.
       }
       if (other.lastType() >= 0) {
-        unread(other, outspelt, entry);
+        unread(other, entry);
       }
     }
   }
@@ -138,7 +139,7 @@ final class RelayedEvents {
       }
       complain(number, why);
       if (!decoder.salvageKeys()) {
-        return unread(decoder, declared, entry);
+        return unread(decoder, entry);
       }
     }
     int type = events.type(event);
@@ -150,10 +151,18 @@ final class RelayedEvents {
     if (type == Events.UNDECLARED) {
       ignore();
       return timeNs;
-    } else if (events.length(event) > Protocol.MAX_EVENT_BYTES) {
+    } else if (IntStream.range(event, events.size()).anyMatch(each -> events.length(each) > Protocol.MAX_EVENT_BYTES)) {
       complain(number, "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
-      return unread(decoder, declared, entry);
+      return unread(decoder, entry);
     }
+    for (; event < events.size(); event++) {
+      addLine(number, events, event, timeNs);
+    }
+    return timeNs;
+  }
+
+  private void addLine(int number, Events events, int event, long timeNs) {
+    int type = events.type(event);
     if (schemaByType[type] < 0) {
       schemaByType[type] = indexOf(declared.schemas().get(type));
     }
@@ -170,7 +179,6 @@ final class RelayedEvents {
                 events.offset(event),
                 events.length(event),
                 events.tagGiver(event)));
-    return timeNs;
   }
 
   private void ignore() {
@@ -191,12 +199,11 @@ final class RelayedEvents {
   }
 
   /** Makes a gap of the record that a decoder had last, and gives its time. */
-  private long unread(RecordDecoder reader, Declarations types, RelayBatch.Entry entry) {
-    int type = reader.lastType();
+  private long unread(RecordDecoder reader, RelayBatch.Entry entry) {
     boolean isGuess = reader.lastTimeNs() == Events.ABSENT;
     long timeNs = isGuess ? entry.timeNs() : reader.lastTimeNs();
     unread.add(
-        type < 0 ? List.of() : List.of(types.schemas().get(type).name()),
+        reader.lastEventNames(),
         timeNs,
         isGuess && log.layout() != null);
     return timeNs;

@@ -57,8 +57,8 @@ final class RuleJudge {
     this.tenant = tenant;
     this.trace = trace;
     this.history = history;
-    this.verdicts = verdicts.stream().filter(verdict -> !verdict.binding().isEmpty()).toList();
-    this.gapReports = verdicts.stream().filter(verdict -> verdict.binding().isEmpty()).toList();
+    this.verdicts = verdicts.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
+    this.gapReports = verdicts.stream().filter(Verdict::isAboutWholeRule).toList();
     this.untilNs = untilNs;
     this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));

@@ -65,7 +65,7 @@ final class LookAlikes {
 
   private void see(Events events, int event, EventSchema schema) {
     int at = events.offset(event);
-    for (EventSchema.Field field : schema.fields()) {
+    for (EventSchema.Field field : schema.declaredFields()) {
       if (field.type() == FieldType.KEY) {
         see(field, RuleText.quote(Keys.unpack(events.bytes(), at)), events.line(event));
       } else if (field.type() == FieldType.TEXT && !literals.isEmpty()) {

@@ -249,7 +249,7 @@ public final class TraceCheck {
 
   /** Every engine that a gap touches reports it for the whole rule, under the same ID. */
   private void report(Verdict verdict, VerdictSink sink) {
-    if (!verdict.binding().isEmpty() || gapReports.add(verdict.id())) {
+    if (!verdict.isAboutWholeRule() || gapReports.add(verdict.id())) {
       (verdict.isViolation() ? violations : inconclusive).increment();
       sink.accept(verdict);
     }

@@ -148,10 +148,10 @@ public final class AlertExport {
         .fieldByParameter()
         .forEach((parameter, field) -> known.put(field, binding.getOrDefault(parameter, "any")));
     fields.forEachEntry((field, value) -> known.put(field, value.asString("")));
-    Set<String> needed = Needs.fields(List.of(rule), trigger.event());
+    Set<String> needed = Needs.fields(List.of(rule), ruleSet.event(trigger.event()));
     StringJoiner values = new StringJoiner(", ", "(", ")");
     StringJoiner unknown = new StringJoiner(", ", "; fill in ", "").setEmptyValue("");
-    for (EventSchema.Field field : ruleSet.event(trigger.event()).fields()) {
+    for (EventSchema.Field field : ruleSet.event(trigger.event()).declaredFields()) {
       String value = known.get(field.name());
       if (value == null && needed.contains(field.name())) {
         unknown.add(field.name());

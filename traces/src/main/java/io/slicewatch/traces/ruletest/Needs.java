@@ -1,5 +1,6 @@
 package io.slicewatch.traces.ruletest;
 
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
@@ -9,17 +10,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Which fields a test has to give: those that a rule under test binds or reads. */
+/** Which fields a test has to give: those that a rule under test binds or reads, unless optional. */
 final class Needs {
   private Needs() {}
 
-  static Set<String> fields(List<Rule> rules, String event) {
+  static Set<String> fields(List<Rule> rules, EventSchema event) {
     Set<String> needed = new HashSet<>();
     for (Rule rule : rules) {
       for (State state : rule.states()) {
         for (Transition line : state.on()) {
           for (Trigger trigger : line.triggers()) {
-            if (trigger.event().equals(event)) {
+            if (trigger.event().equals(event.name())) {
               needed.addAll(trigger.fieldByParameter().values());
               line.forEachExpr(expr -> add(expr, needed));
             }
@@ -27,6 +28,7 @@ final class Needs {
         }
       }
     }
+    needed.removeIf(name -> event.isOptional(event.indexOf(name)));
     return needed;
   }
 

@@ -184,13 +184,16 @@ public final class ScriptParser {
     if (type == null) {
       throw unknown(name, "an event", ruleSet.events().keySet());
     }
-    List<String> fields = type.fields().stream().map(EventSchema.Field::name).toList();
+    List<String> fields = type.declaredFields().stream().map(EventSchema.Field::name).toList();
     Map<String, Argument> given = arguments("a field of " + name.describe(), fields);
-    Set<String> needed = Needs.fields(rules, type.name());
+    Set<String> needed = Needs.fields(rules, type);
     ByteWriter encoded = new ByteWriter(64);
     for (EventSchema.Field field : type.fields()) {
       Argument argument = given.get(field.name());
       if (lost && field.type() != FieldType.KEY) {
+        continue;
+      } else if (field.isPresence()) {
+        encoded.writeVarint(given.containsKey(field.declaredName()) ? 1 : 0);
         continue;
       }
       if (argument == null && needed.contains(field.name())) {

@@ -54,7 +54,7 @@ public final class ScriptRunner {
     }
     for (Verdict verdict : matching.unexpected()) {
       // Every drop is also reported for the whole rule, which would say nothing new in a test.
-      if (!verdict.binding().isEmpty() && !followsExpectedDoubt(verdict, script)) {
+      if (!verdict.isAboutWholeRule() && !followsExpectedDoubt(verdict, script)) {
         differences.add(new Difference(verdict.decidedNs(), unexpected(script, verdict)));
       }
     }

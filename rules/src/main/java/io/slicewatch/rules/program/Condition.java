@@ -1,0 +1,23 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.Expr;
+
+/** An {@code if} that reads only the fields of one event, compiled. Threads may share it. */
+public final class Condition {
+  private final EventType layout;
+  private final Node test;
+
+  /** Compiles a condition for events whose fields are encoded as this declaration has them. */
+  public Condition(Expr condition, EventDeclaration event) {
+    this.layout = EventType.wholly(event);
+    this.test = Node.compile(condition, event.schema());
+  }
+
+  /** Whether it is false of an event. One that overflows is not, so that a step reports that. */
+  public boolean rejects(byte[] bytes, int offset, Frame scratch) {
+    scratch.event(layout, bytes, offset, 0);
+    scratch.overflowed = false;
+    return test.number(scratch) == 0 && !scratch.overflowed;
+  }
+}

@@ -1,0 +1,88 @@
+package io.slicewatch.rules.syntax;
+
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.rules.syntax.Syntax.FieldDecl;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.EventDeclaration;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks one event's fields and its condition, and builds its declaration. */
+final class EventChecker {
+  private EventChecker() {}
+
+  static EventDeclaration check(Syntax.EventDecl event, Errors errors) {
+    List<EventSchema.Field> fields = new ArrayList<>();
+    List<String> spellings = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (FieldDecl declared : event.fields()) {
+      Token name = declared.field().name();
+      if (!names.add(name.text())) {
+        errors.add(name, "field " + name.describe() + " is declared twice", "");
+      } else if (spellings.contains(declared.spelling().text())) {
+        errors.add(declared.spelling(), "another field is spelled like this too", "keep one");
+      } else if (declared.isSum()) {
+        checkSum(declared, errors);
+      }
+      fields.add(new EventSchema.Field(name.text(), declared.field().type()));
+      spellings.add(declared.spelling().text());
+    }
+    for (FieldDecl declared : event.fields()) {
+      if (declared.isOptional()) {
+        fields.add(EventSchema.Field.presenceOf(declared.field().name().text()));
+        spellings.add(declared.spelling().text());
+      }
+    }
+    EventSchema schema = new EventSchema(event.name().text(), fields);
+    Syntax.Term condition = event.condition();
+    return new EventDeclaration(
+        schema,
+        event.spelling().text(),
+        List.copyOf(spellings),
+        namesOf(event, FieldDecl::isNew),
+        namesOf(event, FieldDecl::isSum),
+        condition == null ? null : condition(condition, schema, errors));
+  }
+
+  /** Checks an {@code if} that may read only the fields of one event. */
+  static @Nullable Expr condition(Syntax.Term term, EventSchema event, Errors errors) {
+    TermChecker terms = new TermChecker(Map.of(), List.of(event), List.of(), false, errors);
+    terms.setSubject(event);
+    return condition(term, terms, errors);
+  }
+
+  static @Nullable Expr condition(Syntax.Term term, TermChecker terms, Errors errors) {
+    Expr condition = terms.check(term, FieldType.BOOL, "an 'if'", "compare it with something");
+    if (condition == null) {
+      return null;
+    }
+    condition.forEach(part -> {
+      if (part instanceof Expr.Time) {
+        errors.add(term.token(), "this 'if' reads only the event's fields, and not 'time'", "test the time in a line of a state");
+      }
+    });
+    return Saturation.markOfFields(condition);
+  }
+
+  private static void checkSum(FieldDecl declared, Errors errors) {
+    if (!TermChecker.isNumber(declared.field().type())) {
+      errors.add(declared.field().name(), "a sum is a number", "declare it as int or decimal");
+    } else if (!declared.spelling().text().matches("[^\\[\\]]+\\[](\\.[^\\[\\]]+|\\[])*+")) {
+      errors.add(
+          declared.spelling(),
+          "a sum names an array, and then what to add of each member",
+          "write from sum \"legs[].amount\", or \"amounts[]\" for an array of numbers");
+    }
+  }
+
+  private static Set<String> namesOf(Syntax.EventDecl event, Predicate<FieldDecl> test) {
+    return event.fields().stream().filter(test).map(field -> field.field().name().text()).collect(Collectors.toUnmodifiableSet());
+  }
+}

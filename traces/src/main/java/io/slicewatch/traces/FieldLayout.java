@@ -1,0 +1,55 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.rules.EventDeclaration;
+import org.jspecify.annotations.Nullable;
+
+/** Where a line has each field of one declaration, and how that is read. */
+final class FieldLayout {
+  /** What a field is to a line. */
+  enum Role {
+    REQUIRED,
+    OPTIONAL,
+    /** It says whether the line has an optional field. */
+    PRESENCE
+  }
+
+  final String spelling;
+  final FieldType[] types;
+  final Role[] roles;
+
+  /** The number of each field's member, which for a sum is its array. */
+  final int[] ids;
+
+  /** For a sum, the path from its array on. */
+  final @Nullable String[] sumPaths;
+
+  /** Adds the names that it needs to a table. */
+  FieldLayout(EventDeclaration event, NameTable members) {
+    EventSchema schema = event.schema();
+    this.spelling = event.spelling();
+    this.types = schema.types();
+    this.roles = new Role[types.length];
+    this.ids = new int[types.length];
+    this.sumPaths = new String[types.length];
+    for (int field = 0; field < types.length; field++) {
+      String path = event.spelling(field);
+      int end = event.isSum(field) ? path.indexOf(EventDeclaration.EACH) : path.length();
+      ids[field] = members.add(path.substring(0, end));
+      sumPaths[field] = event.isSum(field) ? path.substring(end) : null;
+      roles[field] = schema.fields().get(field).isPresence() ? Role.PRESENCE : schema.isOptional(field) ? Role.OPTIONAL : Role.REQUIRED;
+    }
+  }
+
+  /** Whether a line has a member for each field that it must have, or for each such key. */
+  boolean isIn(Members line, boolean keysOnly) {
+    for (int field = 0; field < ids.length; field++) {
+      boolean isNeeded = roles[field] == Role.REQUIRED && (!keysOnly || types[field] == FieldType.KEY);
+      if (isNeeded && line.find(ids[field]) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
