@@ -7,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class Batch {
   /** The flag of an event whose tag is that of an earlier one of its source. */
   static final int INHERITED = 32;
 
+  static final int FLAG_BITS = 6;
   static final int COLUMNS = 8;
   private static final int LINE_BYTES = 64;
 
@@ -64,6 +66,8 @@ final class Batch {
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
   private @Nullable Tally tally;
+  private @Nullable BatchMatches matches;
+  private LongConsumer growth = _ -> {};
   private long[] passing = SourceRefs.NONE_PASSING;
 
   /** Where the last window ended, which is nearly always where the next one starts. */
@@ -107,6 +111,18 @@ final class Batch {
     return (int) types.get(event);
   }
 
+  long sequence(int event) {
+    return sequences.get(event);
+  }
+
+  long packedEarly(int event) {
+    return early.get(event);
+  }
+
+  long packedLate(int event) {
+    return late.get(event);
+  }
+
   int earlyNsAtMost(int event) {
     return hasOddBounds(event) ? mostEarlyNs : PackedBounds.unpack((int) early.get(event));
   }
@@ -122,6 +138,28 @@ final class Batch {
   Tally tally() {
     tally = tally == null ? new Tally(this) : tally;
     return tally;
+  }
+
+  /** Returns a matcher's matches, which are kept until it or its program is another. */
+  BatchMatches matches(BatchMatcher matcher) {
+    BatchMatches known = matches;
+    if (known == null || !matcher.made(known)) {
+      long before = memoryBytes();
+      known = matcher.match(this);
+      matches = known;
+      growth.accept(memoryBytes() - before);
+    }
+    return known;
+  }
+
+  /** The size of its bytes and its matches. */
+  long memoryBytes() {
+    return bytes.length + (matches == null ? 0 : matches.memoryBytes());
+  }
+
+  /** Sets who hears of each change in {@link #memoryBytes}. */
+  void onGrowth(LongConsumer listener) {
+    growth = listener;
   }
 
   /** The index of the first event after a time. */

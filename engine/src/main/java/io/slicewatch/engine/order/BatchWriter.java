@@ -16,7 +16,7 @@ final class BatchWriter {
    */
   private static final int WORDS = 4;
 
-  private static final int FLAG_BITS = 6;
+  private static final int FLAG_BITS = Batch.FLAG_BITS;
 
   private final ByteWriter rows = new ByteWriter(4096);
   private final ByteWriter header = new ByteWriter(16);

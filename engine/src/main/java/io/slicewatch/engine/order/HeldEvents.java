@@ -33,12 +33,13 @@ final class HeldEvents {
 
   void add(Batch batch) {
     batches.add(batch);
+    batch.onGrowth(bytes -> memoryBytes += bytes);
     memoryBytes += cost(batch);
     eventsInMemory += batch.count;
   }
 
   private static long cost(Batch batch) {
-    return (long) batch.bytes.length + BATCH_OVERHEAD_BYTES;
+    return batch.memoryBytes() + BATCH_OVERHEAD_BYTES;
   }
 
   /** The events of some types, or with null of all. It is good until events come or go. */
@@ -72,6 +73,7 @@ final class HeldEvents {
       if (!goes.test(batch)) {
         batches.set(kept++, batch);
       } else {
+        batch.onGrowth(_ -> {});
         memoryBytes -= cost(batch);
         eventsInMemory -= batch.count;
       }

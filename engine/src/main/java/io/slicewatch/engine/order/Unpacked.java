@@ -1,8 +1,6 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -105,56 +103,25 @@ final class Unpacked {
   }
 
   int earlyNs(int event) {
-    return (flags[event] & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) early[event])
-        : (int) (longAt(event, rowStart(event)) >>> 32);
+    return EventRow.earlyNs(bytes(event), rowStart(event), (int) flags[event], early[event]);
   }
 
   int lateNs(int event) {
-    return (flags[event] & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) late[event])
-        : (int) longAt(event, rowStart(event));
-  }
-
-  private long longAt(int event, int offset) {
-    return new ByteReader(bytes(event), offset, Long.BYTES).readLong();
+    return EventRow.lateNs(bytes(event), rowStart(event), (int) flags[event], late[event]);
   }
 
   /** Appends a view of one event to a block. */
   void addTo(EventBlock block, int event) {
+    int row = rowStart(event);
     int flagged = (int) flags[event];
-    int tagAt = rowStart(event) + ((flagged & Batch.ODD_BOUNDS) != 0 ? Long.BYTES : 0);
-    int at = tagAt + ((flagged & Batch.TAGGED) != 0 ? 2 * Long.BYTES : 0);
-    int traceAt = at + ((flagged & EventBlock.LATE) != 0 ? Long.BYTES : 0);
-    int fieldsAt = traceAt + ((flagged & Batch.TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
-    int added =
-        block.add(
-            (int) types[event],
-            timesNs[event],
-            (int) sources[event],
-            sequences[event],
-            bytes(event),
-            fieldsAt);
-    long tagNs = (flagged & Batch.TAGGED) != 0 ? longAt(event, tagAt) : Tags.NONE;
-    block.setTiming(added, earlyNs(event), lateNs(event), tagNs);
-    if (flagged == 0) {
-      return;
-    }
-    if ((flagged & Batch.TAGGED) != 0) {
-      block.setTagGiver(added, longAt(event, tagAt + Long.BYTES));
-    }
-    if ((flagged & Batch.INHERITED) != 0) {
-      block.markTagInherited(added);
-    }
-    if ((flagged & EventBlock.LOST) != 0) {
-      block.markLost(added);
-    }
-    if ((flagged & EventBlock.LATE) != 0) {
-      block.markLate(added, longAt(event, at));
-    }
-    if ((flagged & Batch.TRACED) != 0) {
-      block.setTraceOffset(added, traceAt);
-    }
+    block.add(
+        (int) types[event],
+        timesNs[event],
+        (int) sources[event],
+        sequences[event],
+        bytes(event),
+        row + EventRow.fieldsOffset(flagged));
+    EventRow.complete(block, row, flagged, earlyNs(event), lateNs(event));
   }
 
   void clear() {

@@ -1,0 +1,157 @@
+package io.slicewatch.engine.paths;
+
+import io.slicewatch.rules.program.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one entrance's events do to some members in one shape.
+ *
+ * <p>Members whose lines have a guard or a {@code set} each make a choice, and a tree of those
+ * choices leads to the rewrite. The tree grows as events take its branches: fifty rules have no
+ * small product, but their events take few paths.
+ */
+final class CompiledStep {
+  /** A tree that outgrows this is started again. */
+  private static final int MOST_BRANCHES = 4096;
+
+  private static final class Branch {
+    final @Nullable Branch[] byChoice;
+    @Nullable RowRewrite rewrite;
+
+    Branch(int choices) {
+      byChoice = new Branch[choices];
+    }
+  }
+
+  final Entrance entrance;
+
+  /** The members that the caller named, those that the event applies to, and those that may open. */
+  final long asked;
+
+  final long applying;
+  final long openers;
+
+  /** From this time on, the same {@link #asked} always leads to this step. */
+  final long validFromNs;
+
+  final boolean isInert;
+
+  /** Another step from the same shape by the same slot. */
+  @Nullable CompiledStep next;
+
+  private final RowShape shape;
+  private final List<MemberStep> steps = new ArrayList<>();
+  private final MemberStep[] choosing;
+  private final int[] choices;
+  private final long alwaysRefused;
+  private Branch root;
+  private int branches;
+
+  CompiledStep(RowShape shape, Entrance entrance, long asked, long applying, long openers) {
+    long steadyNs = entrance.steadyFromNs;
+    boolean isSteady =
+        applying == (asked & entrance.membersAt(steadyNs))
+            && openers == (asked & entrance.openersAt(steadyNs));
+    this.shape = shape;
+    this.entrance = entrance;
+    this.asked = asked;
+    this.applying = applying;
+    this.openers = openers;
+    this.validFromNs = isSteady ? steadyNs : Long.MAX_VALUE;
+    long refused = 0;
+    int newWord = RowImage.NEW_NUMBERS;
+    for (long rest = applying; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      boolean mayOpen = (openers >>> member & 1) != 0;
+      MemberStep step = new MemberStep(shape, entrance, member, mayOpen, newWord);
+      steps.add(step);
+      newWord += shape.family.rule(member).variables().count();
+      refused |= !step.needsFrame() && step.fixedChoice() == MemberStep.REFUSED ? 1L << member : 0;
+    }
+    this.alwaysRefused = refused;
+    this.isInert = steps.stream().allMatch(MemberStep::isInert);
+    this.choosing = steps.stream().filter(MemberStep::needsFrame).toArray(MemberStep[]::new);
+    this.choices = new int[choosing.length];
+    this.root = branchBefore(0);
+  }
+
+  private Branch branchBefore(int chooser) {
+    branches++;
+    return new Branch(chooser < choosing.length ? choosing[chooser].choiceCount() : 0);
+  }
+
+  boolean needsFrame() {
+    return choosing.length != 0;
+  }
+
+  /** Does what {@link Moves#step} does, once the image has the new stamp and the frame the event. */
+  long take(RowImage row, Frame frame, boolean mayRefuse) {
+    long refused = alwaysRefused;
+    Branch branch = root;
+    for (int i = 0; i < choosing.length; i++) {
+      int choice = choosing[i].choose(frame, row.words);
+      choices[i] = choice;
+      if (choice == MemberStep.REFUSED) {
+        refused |= 1L << choosing[i].member;
+      } else if (branch != null) {
+        branch = branch.byChoice[choice];
+      }
+    }
+    if (refused != 0) {
+      // What is left of a row without just these would be one more shape.
+      return shape.family.hasManyShapes() ? applying : refused;
+    }
+    RowRewrite rewrite = branch == null ? null : branch.rewrite;
+    if (rewrite == null && (rewrite = compile(mayRefuse)) == null) {
+      return applying;
+    }
+    rewrite.apply(row);
+    return 0;
+  }
+
+  /** Works out the rewrite for the present choices, and adds it to the tree. */
+  private @Nullable RowRewrite compile(boolean mayRefuse) {
+    @Nullable ShapePart[] partByMember = new ShapePart[shape.family.size()];
+    for (ShapePart part : shape.parts) {
+      partByMember[part.member()] = RowRewrite.locate(shape, part);
+    }
+    Map<SharedValue, Integer> wordByValue = new HashMap<>();
+    int chooser = 0;
+    for (MemberStep step : steps) {
+      int choice = step.needsFrame() ? choices[chooser++] : step.fixedChoice();
+      partByMember[step.member] = step.after(choice, wordByValue);
+    }
+    List<ShapePart> parts = new ArrayList<>();
+    for (ShapePart part : partByMember) {
+      if (part != null) {
+        parts.add(part);
+      }
+    }
+    RowRewrite rewrite = RowRewrite.to(shape.family, parts, mayRefuse);
+    if (rewrite != null) {
+      leaf().rewrite = rewrite;
+    }
+    return rewrite;
+  }
+
+  private Branch leaf() {
+    if (branches > MOST_BRANCHES) {
+      branches = 0;
+      root = branchBefore(0);
+    }
+    Branch branch = root;
+    for (int i = 0; i < choices.length; i++) {
+      Branch child = branch.byChoice[choices[i]];
+      if (child == null) {
+        child = branchBefore(i + 1);
+        branch.byChoice[choices[i]] = child;
+      }
+      branch = child;
+    }
+    return branch;
+  }
+}

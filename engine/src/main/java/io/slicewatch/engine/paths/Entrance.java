@@ -1,0 +1,120 @@
+package io.slicewatch.engine.paths;
+
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How events of one type reach one family: the routes of its members, taken together. */
+public final class Entrance {
+  private record Connection(int member, Route route) {}
+
+  public final int id;
+  public final RuleFamily family;
+  public final int slot;
+
+  /** The type's index in the program. */
+  public final int type;
+
+  /** The parameters that its events bind. */
+  public final int mask;
+
+  /** From this time on no route starts or stops, and no member is replaced. It is not negative. */
+  long steadyFromNs;
+
+  private final boolean isWhole;
+  private final List<Connection> connections = new ArrayList<>(1);
+  private Route anyRoute;
+  private EventType eventType;
+  private long members;
+  private long steadyMembers;
+
+  Entrance(int id, RuleFamily family, int slot, Route route) {
+    this.id = id;
+    this.family = family;
+    this.slot = slot;
+    this.type = route.type().index();
+    this.mask = route.mask();
+    this.isWhole = mask == family.fullMask();
+    this.anyRoute = route;
+    this.eventType = route.type();
+  }
+
+  void disconnect() {
+    connections.clear();
+    members = 0;
+    steadyMembers = 0;
+    steadyFromNs = 0;
+  }
+
+  void connect(int member, Route route) {
+    connections.add(new Connection(member, route));
+    anyRoute = route;
+    eventType = route.type();
+    members |= 1L << member;
+    steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
+    for (long changeNs : new long[] {route.fromNs(), route.untilNs(), route.rule().drainFromNs()}) {
+      steadyFromNs = changeNs == Long.MAX_VALUE ? steadyFromNs : Math.max(steadyFromNs, changeNs);
+    }
+  }
+
+  /** Whether its events bind every parameter. Any other is a parent's event. */
+  public boolean isWhole() {
+    return isWhole;
+  }
+
+  /** Whether its events change no instance of any member, and so are spread over positions. */
+  public boolean isReader() {
+    return anyRoute.isReader();
+  }
+
+  /** The members that it reaches at any time. A late event may be news for one that has stopped. */
+  public long members() {
+    return members;
+  }
+
+  /** The members to which an accepted event at a time applies. */
+  public long membersAt(long timeNs) {
+    return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
+  }
+
+  private long membersEarlier(long timeNs) {
+    long applying = 0;
+    for (Connection each : connections) {
+      applying |= each.route.appliesAt(timeNs) ? 1L << each.member : 0;
+    }
+    return applying;
+  }
+
+  /** Those of them that make fresh instances then. */
+  long openersAt(long timeNs) {
+    long openers = 0;
+    for (Connection each : connections) {
+      openers |= timeNs < each.route.rule().drainFromNs() ? 1L << each.member : 0;
+    }
+    return isWhole ? openers & membersAt(timeNs) : 0;
+  }
+
+  /** Returns the newest route of one of {@link #members()}. */
+  public Route route(int member) {
+    for (int i = connections.size() - 1; ; i--) {
+      if (connections.get(i).member == member) {
+        return connections.get(i).route;
+      }
+    }
+  }
+
+  /** Returns some member's route. All bind the same fields and give the same positions. */
+  public Route anyRoute() {
+    return anyRoute;
+  }
+
+  EventType eventType() {
+    return eventType;
+  }
+
+  @Override
+  public String toString() {
+    return eventType.name() + " -> " + family;
+  }
+}
