@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the {@link BatchMatches} of one engine's families and range, for one thread. */
 public final class BatchMatcher {
-  /** Where an entrance's keys are among the cells of a {@linkplain EventType#decode decoded} event. */
+  /**
+   * Where an entrance's keys are among the cells of a {@linkplain EventType#decode decoded} event.
+   */
   private static final class KeyCells {
     final Entrance entrance;
     final int[] keys;
@@ -205,7 +207,8 @@ public final class BatchMatcher {
     }
     int start = joinedKeys.size();
     for (int cell : keys.keys) {
-      joinedKeys.writeRaw(bytes, fieldsAt + (int) (cells[cell] >>> Integer.SIZE), (int) cells[cell]);
+      joinedKeys.writeRaw(
+          bytes, fieldsAt + (int) (cells[cell] >>> Integer.SIZE), (int) cells[cell]);
     }
     int length = joinedKeys.size() - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT | BatchMatches.JOINED);

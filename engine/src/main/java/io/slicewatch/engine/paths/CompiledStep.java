@@ -29,7 +29,9 @@ final class CompiledStep {
 
   final Entrance entrance;
 
-  /** The members that the caller named, those that the event applies to, and those that may open. */
+  /**
+   * The members that the caller named, those that the event applies to, and those that may open.
+   */
   final long asked;
 
   final long applying;
@@ -88,7 +90,9 @@ final class CompiledStep {
     return choosing.length != 0;
   }
 
-  /** Does what {@link Moves#step} does, once the image has the new stamp and the frame the event. */
+  /**
+   * Does what {@link Moves#step} does, once the image has the new stamp and the frame the event.
+   */
   long take(RowImage row, Frame frame, boolean mayRefuse) {
     long refused = alwaysRefused;
     Branch branch = root;

@@ -56,7 +56,8 @@ final class MemberStep {
 
     int watchedState = stored == null ? Glimpse.ABSENT : stored.state();
     boolean isWatched =
-        entrance.isWhole() && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
+        entrance.isWhole()
+            && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
     this.choiceOfNoLine = isWatched ? REFUSED : 0;
     this.choiceByLineNumber = new int[lines.length == 0 ? 0 : lines[lines.length - 1].number() + 1];
     TreeSet<Integer> read = new TreeSet<>();
@@ -149,7 +150,9 @@ final class MemberStep {
       int own = firstNewWord + each.variable().index();
       SharedValue value = SharedValue.of(each);
       words[each.variable().index()] =
-          value == null ? own : Objects.requireNonNullElse(wordByValue.putIfAbsent(value, own), own);
+          value == null
+              ? own
+              : Objects.requireNonNullElse(wordByValue.putIfAbsent(value, own), own);
     }
     int now = RowImage.NEW_STAMPS;
     int state = line.target() >= 0 ? line.target() : state();

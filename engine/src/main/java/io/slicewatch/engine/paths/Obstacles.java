@@ -28,7 +28,9 @@ public final class Obstacles {
     int[] levels = rule.levels();
     if (levels.length > 1) {
       return "it also keeps instances for "
-          + (levels[0] == 0 ? "no key" : String.join(" and ", rule.parameters(levels[0])) + " alone");
+          + (levels[0] == 0
+              ? "no key"
+              : String.join(" and ", rule.parameters(levels[0])) + " alone");
     } else if (rule.states().stream().anyMatch(state -> state.deadline() instanceof Deadline.At)) {
       return "it computes a deadline";
     } else if (rule.storesTimes()) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a {@link RowImage} to another shape by copying words within it.
  *
- * <p>It is made from <em>located</em> parts, which have the index of a word of the image in place of
- * each stamp's and number's. Those are renumbered in the order in which they first appear, so
+ * <p>It is made from <em>located</em> parts, which have the index of a word of the image in place
+ * of each stamp's and number's. Those are renumbered in the order in which they first appear, so
  * equal paths give equal shapes.
  */
 final class RowRewrite {

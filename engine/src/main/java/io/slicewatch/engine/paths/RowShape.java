@@ -48,7 +48,8 @@ public final class RowShape {
     long present = 0;
     long withTimer = 0;
     for (ShapePart part : parts) {
-      lastStamp = Math.max(lastStamp, Math.max(part.opened(), Math.max(part.entered(), part.changed())));
+      lastStamp =
+          Math.max(lastStamp, Math.max(part.opened(), Math.max(part.entered(), part.changed())));
       lastNumber = Arrays.stream(part.numberByVariable()).reduce(lastNumber, Math::max);
       present |= 1L << part.member();
       withTimer |= part.durationNs() == 0 ? 0 : 1L << part.member();

@@ -80,7 +80,8 @@ public final class RuleFamily {
     List<FamilyEvent> added = events.stream().filter(each -> !eventBySlot.contains(each)).toList();
     return eventBySlot.size() + added.size() <= MOST_SLOTS
         && added.stream()
-            .noneMatch(each -> eventBySlot.stream().anyMatch(old -> old.event().equals(each.event())));
+            .noneMatch(
+                each -> eventBySlot.stream().anyMatch(old -> old.event().equals(each.event())));
   }
 
   /** Adds a rule, given its events by trigger, and returns which member it is. */
