@@ -101,6 +101,7 @@ final class CompiledStep {
       choices[i] = choice;
       if (choice == MemberStep.REFUSED) {
         refused |= 1L << choosing[i].member;
+        branch = null;
       } else if (branch != null) {
         branch = branch.byChoice[choice];
       }

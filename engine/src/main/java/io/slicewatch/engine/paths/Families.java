@@ -150,6 +150,15 @@ public final class Families {
     return shapes.size();
   }
 
+  /**
+   * Returns a family's shape with some parts, which are in the order of their members. It is null
+   * if that is one shape too many, or if the parts leave the last stamp or number unused.
+   */
+  public @Nullable RowShape shape(RuleFamily family, int stamps, int numbers, ShapePart[] parts) {
+    RowShape shape = family.shapeOf(List.of(parts), true);
+    return shape != null && shape.stamps == stamps && shape.numbers == numbers ? shape : null;
+  }
+
   public RowShape shape(int id) {
     return shapes.get(id);
   }

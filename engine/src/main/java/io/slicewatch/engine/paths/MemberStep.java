@@ -128,7 +128,7 @@ final class MemberStep {
     for (int variable : setVariables) {
       words[firstNewWord + variable] = frame.number(variable);
     }
-    return frame.overflowed() ? REFUSED : choiceOf(line);
+    return frame.overflowed() || frame.isLarge() ? REFUSED : choiceOf(line);
   }
 
   /**

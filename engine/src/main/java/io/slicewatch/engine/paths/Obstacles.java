@@ -26,7 +26,9 @@ public final class Obstacles {
   /** Returns why the sieve takes no step of a rule, or null if it takes some. */
   public static @Nullable String ofRule(Rule rule) {
     int[] levels = rule.levels();
-    if (levels.length > 1) {
+    if (rule.parameters().isEmpty()) {
+      return "it has no keys";
+    } else if (levels.length > 1) {
       return "it also keeps instances for "
           + (levels[0] == 0
               ? "no key"
