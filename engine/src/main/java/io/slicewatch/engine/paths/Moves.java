@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Steps the rows of families, for one thread. A <em>move</em> is a step that the engine would take
- * without telling anyone: no failure, no overflow or number near one, and nothing that the gap hooks want to see.
+ * without telling anyone: no failure, no overflow or number near one, and nothing that the gap
+ * hooks want to see.
  *
  * <p>Moves are compiled when first needed, from the rules' own lines, and a {@link Frame} evaluates
  * every guard and value. Timers are the caller's business.

@@ -69,12 +69,21 @@ class BatchMatcherTest {
       byte[] bytes = Arrays.copyOf(fields, fields.length + EventBlock.TRACE_ID_BYTES);
       long timeNs = event.timeNs();
       long tagNs = random.nextBoolean() ? Tags.NONE : timeNs - 1;
-      router.setTiming(1L << random.nextInt(28), random.nextInt(3) * random.nextInt(999), tagNs);
+      router.setTiming(1L << random.nextInt(28), random.nextLong(3) * random.nextLong(999), tagNs);
       int source = random.nextInt(3);
       names.put(source, "app", source);
       int trace = random.nextInt(5) == 0 ? fields.length : -1;
       router.route(
-          type.index(), flags, timeNs, timeNs - 7, source, sequence++, bytes, 0, fields.length, trace);
+          type.index(),
+          flags,
+          timeNs,
+          timeNs - 7,
+          source,
+          sequence++,
+          bytes,
+          0,
+          fields.length,
+          trace);
     }
     return requireNonNull(router.take(0));
   }
@@ -85,7 +94,7 @@ class BatchMatcherTest {
     Route[] routes = given.program.type(events.type(event)).routes();
     Route route = routes[given.random.nextInt(routes.length)];
     long first = Binding.of(route, events, event).range(given.program, route.rule()).first();
-    long cut = first & -1L << Integer.SIZE | 1L << 31;
+    long cut = (first & -1L << Integer.SIZE) | 1L << 31;
     return List.of(PositionRange.ALL, PositionRange.ALL.below(cut), PositionRange.ALL.from(cut));
   }
 
@@ -131,7 +140,8 @@ class BatchMatcherTest {
             Positions.eventHash(sources.incarnation(events.source(event)), events.sequence(event));
         boolean counts =
             !route.isReader()
-                || range.contains(positions.first() | spread & (positions.first() ^ positions.last()));
+                || range.contains(
+                    positions.first() | (spread & (positions.first() ^ positions.last())));
         spreadElsewhere += counts ? 0 : 1;
         int[] parents = entrance.isWhole() ? entrance.family.parentMasks() : new int[0];
         all.add(
@@ -140,7 +150,9 @@ class BatchMatcherTest {
                 describe(events, event),
                 binding,
                 binding.hash(program),
-                Arrays.stream(parents).mapToObj(mask -> binding.project(mask).hash(program)).toList(),
+                Arrays.stream(parents)
+                    .mapToObj(mask -> binding.project(mask).hash(program))
+                    .toList(),
                 RowImage.origin(events.source(event), events.errorGrade(event), entrance.slot),
                 events.flags(event),
                 counts));

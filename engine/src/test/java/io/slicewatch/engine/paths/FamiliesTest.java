@@ -61,7 +61,8 @@ class FamiliesTest {
     Map<String, Object> fields = Map.of("account", "a", "id", "i", "amount", amount);
     byte[] bytes = TraceEvent.of(name, "app", 5, fields).encode(type.schema(), false);
     Entrance entrance = families.entrances(type.index())[0];
-    return moves.step(row, entrance, members, bytes, 0, 5, RowImage.origin(0, 0, entrance.slot), true);
+    return moves.step(
+        row, entrance, members, bytes, 0, 5, RowImage.origin(0, 0, entrance.slot), true);
   }
 
   @Test
@@ -106,7 +107,8 @@ class FamiliesTest {
     step("open", 100, 0b11);
     boolean[][] shutInOpen = {new boolean[3], {false, false, true}};
 
-    family.watch(1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.Sieve.ALL, false));
+    family.watch(
+        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.Sieve.ALL, false));
     assertThat(step("shut", 1, 0b11)).isEqualTo(0b10);
 
     family.watch(1, Interest.IDLE);
@@ -149,7 +151,8 @@ class FamiliesTest {
 
     families.setProgram(
         Program.of(
-            List.of(families.program().history().getFirst(), new AppliedRules(wider, 9, Set.of())), 0));
+            List.of(families.program().history().getFirst(), new AppliedRules(wider, 9, Set.of())),
+            0));
 
     Entrance added = families.entrances(families.program().latestType("shut").index())[0];
     assertThat(added.slot).isEqualTo(old.slot);

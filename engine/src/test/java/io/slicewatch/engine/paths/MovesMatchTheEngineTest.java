@@ -38,12 +38,13 @@ class MovesMatchTheEngineTest {
 
   @Test
   void movesLeaveWhatTheEngineLeavesAndHideNoVerdict() {
-    RandomCase.seeds(150).forEach(seed -> {
-      RandomCase given = new RandomCase(seed, 300, MovesMatchTheEngineTest::rulesWithFamilies);
-      try (Run run = new Run(given, "seed " + seed + "\n" + given.text)) {
-        given.trace.forEach(run::take);
-      }
-    });
+    RandomCase.seeds(150)
+        .forEach(seed -> {
+          RandomCase given = new RandomCase(seed, 300, MovesMatchTheEngineTest::rulesWithFamilies);
+          try (Run run = new Run(given, "seed " + seed + "\n" + given.text)) {
+            given.trace.forEach(run::take);
+          }
+        });
 
     assertThat(moved).isGreaterThan(10_000);
     assertThat(refused).isPositive();
@@ -147,7 +148,8 @@ class MovesMatchTheEngineTest {
         members |= isCurrent || copyFromEngine(key, row, member) ? 1L << member : 0;
       }
       long first = given.random.nextBoolean() ? members : members & given.random.nextLong();
-      long left = stepAllThatMove(row, entrance, first) | stepAllThatMove(row, entrance, members ^ first);
+      long left =
+          stepAllThatMove(row, entrance, first) | stepAllThatMove(row, entrance, members ^ first);
       long stepped = members & ~left;
       return () -> {
         for (int member = 0; member < family.size(); member++) {
@@ -237,7 +239,10 @@ class MovesMatchTheEngineTest {
           .as(context)
           .isEqualTo(
               List.of(
-                  expected.state(), expected.deadlineNs(), expected.story(), expected.overflowed()));
+                  expected.state(),
+                  expected.deadlineNs(),
+                  expected.story(),
+                  expected.overflowed()));
     }
 
     private static Story story(RowImage row, ShapePart part) {
