@@ -49,6 +49,15 @@ class FamiliesTest {
     return IntStream.range(0, count).mapToObj(rule::formatted).collect(Collectors.joining());
   }
 
+  private static String onBit(int bit) {
+    return """
+        rule bit_%d per id {
+          state start { on open if floor(amount / %d) != 2 * floor(amount / %d) -> odd }
+          state odd { after 1m -> done }
+        }
+        """.formatted(bit, 1 << bit, 2 << bit);
+  }
+
   private RuleFamily start(String rules) {
     families = compile(rules);
     RuleFamily family = requireNonNull(families.of(0));
@@ -118,18 +127,8 @@ class FamiliesTest {
 
   @Test
   void rulesThatPartWaysFreelyRunOutOfShapes() {
-    String rule =
-        """
-        rule bit_%1$d per id {
-          state start { on open if floor(amount / %2$d) != 2 * floor(amount / %3$d) -> odd }
-          state odd { after 1m -> done }
-        }
-        """;
     RuleFamily family =
-        start(
-            IntStream.range(0, 12)
-                .mapToObj(bit -> rule.formatted(bit, 1 << bit, 2 << bit))
-                .collect(Collectors.joining()));
+        start(IntStream.range(0, 12).mapToObj(FamiliesTest::onBit).collect(Collectors.joining()));
 
     int refusals = 0;
     for (int amount = 0; amount < 1 << 12; amount++) {
