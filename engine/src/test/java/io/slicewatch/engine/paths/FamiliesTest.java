@@ -51,11 +51,12 @@ class FamiliesTest {
 
   private static String onBit(int bit) {
     return """
-        rule bit_%d per id {
-          state start { on open if floor(amount / %d) != 2 * floor(amount / %d) -> odd }
-          state odd { after 1m -> done }
-        }
-        """.formatted(bit, 1 << bit, 2 << bit);
+    rule bit_%d per id {
+      state start { on open if floor(amount / %d) != 2 * floor(amount / %d) -> odd }
+      state odd { after 1m -> done }
+    }
+    """
+        .formatted(bit, 1 << bit, 2 << bit);
   }
 
   private RuleFamily start(String rules) {
