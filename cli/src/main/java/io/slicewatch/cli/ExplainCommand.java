@@ -65,7 +65,8 @@ final class ExplainCommand implements Callable<Integer> {
     }
     out.append(routes.render("")).append('\n');
     for (int level : version.levels()) {
-      out.append("- An instance for each ").append(names(rule, level)).append(" takes about ");
+      out.append(level == 0 ? "- Its one instance" : "- An instance for each " + names(rule, level));
+      out.append(" takes about ");
       out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
     }
     out.append("- Version ").append(version.version()).append(".\n");
@@ -89,6 +90,6 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   private static String names(Rule rule, int mask) {
-    return String.join(", ", rule.parameters(mask));
+    return mask == 0 ? "no key" : String.join(", ", rule.parameters(mask));
   }
 }

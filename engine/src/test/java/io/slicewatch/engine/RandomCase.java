@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 public final class RandomCase {
   public static final long START_NS = 1_800_000_000_000_000_000L;
 
+  /** Seeds from this on use the whole language. Lower ones give the rules that they always have. */
+  public static final int WHOLE_LANGUAGE = 1_000_000_000;
+
   public final SplittableRandom random;
   public final long tickNs;
   public final RandomRules writer;
@@ -47,6 +50,9 @@ public final class RandomCase {
     random = new SplittableRandom(seed);
     tickNs = tick.applyAsLong(random);
     writer = new RandomRules(random, tickNs);
+    if (seed >= WHOLE_LANGUAGE) {
+      writer.withWholeLanguage();
+    }
     text = file.apply(this);
     rules = RuleSet.compile(text);
     program = Program.of(List.of(AppliedRules.always(rules)), random.nextLong());
@@ -59,6 +65,11 @@ public final class RandomCase {
   public static IntStream seeds(int usually) {
     int first = Integer.getInteger("firstSeed", 0);
     return IntStream.range(first, first + Integer.getInteger("seeds", usually));
+  }
+
+  /** The same seeds, and half as many more that use the whole language. */
+  public static IntStream seedsOfWholeLanguage(int usually) {
+    return IntStream.concat(seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + WHOLE_LANGUAGE)).distinct();
   }
 
   /** The program, with its first rule replaced at a time by a text whose past is a gap. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ShardingPreservesMeaningTest {
   static IntStream seeds() {
-    return RandomCase.seeds(150);
+    return RandomCase.seedsOfWholeLanguage(150);
   }
 
   @ParameterizedTest

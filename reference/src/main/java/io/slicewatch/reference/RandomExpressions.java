@@ -1,13 +1,19 @@
 package io.slicewatch.reference;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.wire.FieldType;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Writes random, well-typed expressions over the names that one line may read. */
+/**
+ * Writes random, well-typed expressions over the names that one line may read.
+ *
+ * @param optional the names that it may read only after {@code has}. With null it uses none of
+ *     {@code has}, {@code in}, {@code like} and {@code abs}
+ */
 record RandomExpressions(
-    RandomGenerator random, Map<String, FieldType> names, boolean arithmetic, boolean rounds) {
+    RandomGenerator random, Map<String, FieldType> names, boolean arithmetic, boolean rounds, @Nullable Map<String, FieldType> optional) {
   /** Returns an expression that a variable of this type can be given. */
   String of(FieldType type, int depth) {
     return switch (type) {
@@ -32,7 +38,9 @@ record RandomExpressions(
     if (!arithmetic || depth == 0 || random.nextBoolean()) {
       return leaf(type);
     }
-    if (rounds && random.nextBoolean()) {
+    if (optional != null && random.nextInt(4) == 0) {
+      return "abs(" + number(type, depth - 1) + ")";
+    } else if (rounds && random.nextBoolean()) {
       String quotient =
           binary(anyNumber(depth - 1), pick("/", "/", "*"), pick(anyNumber(0), "3", "0.7"));
       String exact =
@@ -49,6 +57,9 @@ record RandomExpressions(
   }
 
   private String condition(int depth) {
+    if (optional != null && random.nextInt(3) == 0) {
+      return optional.isEmpty() || random.nextInt(3) == 0 ? membership(depth) : presence(optional, depth);
+    }
     return switch (random.nextInt(depth == 0 ? 6 : 9)) {
       case 0 -> leaf(FieldType.BOOL);
       case 1 -> binary(of(FieldType.TEXT, 0), pick("==", "!="), of(FieldType.TEXT, 0));
@@ -58,6 +69,21 @@ record RandomExpressions(
       default ->
           binary(condition(depth - 1), pick("and", "or", "and", "or", "=="), condition(depth - 1));
     };
+  }
+
+  private String membership(int depth) {
+    return switch (random.nextInt(3)) {
+      case 0 -> binary(anyNumber(depth), "in", "(%s, %s, -1)".formatted(literal(FieldType.INT), literal(FieldType.DECIMAL)));
+      case 1 -> binary(of(FieldType.TEXT, 0), "in", "(%s, %s)".formatted(literal(FieldType.TEXT), literal(FieldType.TEXT)));
+      default -> binary(of(FieldType.TEXT, 0), "like", pick("\"?\"", "\"*\"", "\"*g l*g ?*\"", "\"0*\"", "\"\\\\x\"", "\"cl?-*\""));
+    };
+  }
+
+  private String presence(Map<String, FieldType> absent, int depth) {
+    String name = pick(absent.keySet().toArray(String[]::new));
+    Map<String, FieldType> only = Map.of(name, absent.getOrDefault(name, FieldType.INT));
+    String test = new RandomExpressions(random, only, arithmetic, rounds, Map.of()).condition(depth);
+    return pick("has(%s)", "(has(%s) and %s)", "(not has(%s) or %s)").formatted(name, test);
   }
 
   private String anyNumber(int depth) {

@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import java.util.HashMap;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.FieldType;
@@ -27,7 +28,10 @@ public final class RandomRules {
   private final long tickMs;
   private final List<String> keys;
   private final Map<String, Map<String, FieldType>> events = new LinkedHashMap<>();
+  private final Map<String, Map<String, FieldType>> optionalFields = new HashMap<>();
+  private final Map<String, String> conditions = new HashMap<>();
   private boolean rounds;
+  private boolean usesAll;
 
   /**
    * Picks the event types that all rules from this generator share.
@@ -56,6 +60,35 @@ public final class RandomRules {
     return this;
   }
 
+  /**
+   * Has the rules use the rest of the language too: optional fields, events' conditions, {@code per
+   * all}, {@code in}, {@code like}, {@code abs} and {@code matched by}.
+   */
+  public RandomRules withWholeLanguage() {
+    usesAll = true;
+    events.forEach((name, fields) -> {
+      Map<String, FieldType> optional = new LinkedHashMap<>(fields);
+      optional.keySet().removeIf(field -> KEYS.contains(field) || random.nextInt(4) > 0);
+      optionalFields.put(name, optional);
+      if (random.nextInt(4) == 0) {
+        conditions.put(name, " if " + expressionsOf(List.of(name), Map.of(), false).of(FieldType.BOOL, 1));
+      }
+    });
+    return withRounding();
+  }
+
+  /** Expressions over some variables, and the fields that all of some triggers have. */
+  private RandomExpressions expressionsOf(List<String> triggers, Map<String, FieldType> variables, boolean arithmetic) {
+    List<String> named = triggers.stream().map(trigger -> trigger.replaceAll("\\(.*", "")).toList();
+    Map<String, FieldType> names = new LinkedHashMap<>(named.isEmpty() ? Map.of() : events.getOrDefault(named.getFirst(), Map.of()));
+    named.forEach(event -> names.keySet().retainAll(events.getOrDefault(event, Map.of()).keySet()));
+    Map<String, FieldType> optional = new LinkedHashMap<>(names);
+    named.forEach(event -> names.keySet().removeAll(optionalFields.getOrDefault(event, Map.of()).keySet()));
+    optional.keySet().removeAll(names.keySet());
+    names.putAll(variables);
+    return new RandomExpressions(random, names, arithmetic, rounds, usesAll ? optional : null);
+  }
+
   /** Returns a file with the event declarations and this many rules, named r0, r1 and so on. */
   public String file(int ruleCount) {
     StringBuilder text = new StringBuilder(declarations());
@@ -69,9 +102,10 @@ public final class RandomRules {
   public String declarations() {
     StringBuilder text = new StringBuilder();
     events.forEach((name, fields) -> {
-      StringJoiner line = new StringJoiner(", ", "event " + name + "(", ")\n");
-      fields.forEach((field, type) -> line.add(field + ": " + spell(type)));
-      text.append(line);
+      StringJoiner line = new StringJoiner(", ", "event " + name + "(", ")");
+      Map<String, FieldType> optional = optionalFields.getOrDefault(name, Map.of());
+      fields.forEach((field, type) -> line.add(field + (optional.containsKey(field) ? ": optional " : ": ") + spell(type)));
+      text.append(line).append(conditions.getOrDefault(name, "")).append('\n');
     });
     return text.toString();
   }
@@ -133,16 +167,19 @@ public final class RandomRules {
 
     String write(String name) {
       Collections.shuffle(parameters, random);
+      if (usesAll && random.nextInt(6) == 0) {
+        parameters.clear();
+      }
       events.forEach(this::consider);
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
-      return "rule %s per %s {\n%s}\n".formatted(name, String.join(", ", parameters), body);
+      return "rule %s per %s {\n%s}\n".formatted(name, parameters.isEmpty() ? "all" : String.join(", ", parameters), body);
     }
 
     private void consider(String event, Map<String, FieldType> fields) {
-      if (parameters.stream().anyMatch(fields::containsKey)) {
+      if (parameters.isEmpty() || parameters.stream().anyMatch(fields::containsKey)) {
         usable.add(event);
       }
-      if (fields.containsKey("other") && random.nextInt(5) == 0) {
+      if (fields.containsKey("other") && !parameters.isEmpty() && random.nextInt(5) == 0) {
         usable.add("%s(%s = other)".formatted(event, pick(parameters)));
       }
       if (fields.keySet().containsAll(parameters) && random.nextInt(4) == 0) {
@@ -162,6 +199,9 @@ public final class RandomRules {
                   "%1$s at most 2 times",
                   "%1$s at most 3 times in any %4$s",
                   "%1$s every %4$s until %2$s"));
+      if (usesAll && random.nextInt(3) == 0) {
+        form = "%1$s matched by %2$s " + pick(List.of("", "on n ", "on price, note ")) + "within %4$s";
+      }
       return form.formatted(pick(usable), pick(usable), pick(usable), duration(), duration());
     }
 
@@ -170,7 +210,7 @@ public final class RandomRules {
       for (int i = random.nextInt(-1, 3); i > 0; i--) {
         FieldType type = random.nextBoolean() ? FieldType.INT : pick(List.of(FieldType.values()));
         variables.put("v" + i, type);
-        String initial = new RandomExpressions(random, Map.of(), false, false).literal(type);
+        String initial = new RandomExpressions(random, Map.of(), false, false, null).literal(type);
         text.append("  var v%d: %s = %s\n".formatted(i, spell(type), initial));
       }
       for (int state = 0; state < stateCount; state++) {
@@ -191,12 +231,9 @@ public final class RandomRules {
           random.nextInt(4) == 0
               ? List.of(pick(usable), pick(usable)).stream().distinct().toList()
               : List.of(pick(usable));
-      Map<String, FieldType> names = new LinkedHashMap<>(fieldsOf(named.getFirst()));
-      names.keySet().retainAll(fieldsOf(named.getLast()).keySet());
-      names.putAll(variables);
       boolean reads = named.stream().anyMatch(readers::contains);
       RandomExpressions expressions =
-          new RandomExpressions(random, names, arithmetic && !reads, rounds);
+          expressionsOf(named, variables, arithmetic && !reads);
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
       if (tellsTime && !reads && random.nextInt(4) == 0) {
         guard = " if time - t <= " + duration();
@@ -211,7 +248,7 @@ public final class RandomRules {
       boolean computed = tellsTime && random.nextBoolean();
       String head = "    " + (computed ? computedDeadline(state) : "after " + duration());
       int leastTarget = computed ? state + 1 : 0;
-      RandomExpressions expressions = new RandomExpressions(random, variables, arithmetic, rounds);
+      RandomExpressions expressions = expressionsOf(List.of(), variables, arithmetic);
       StringBuilder lines = new StringBuilder();
       while (!variables.isEmpty() && random.nextInt(3) == 0) {
         lines.append(head).append(" if ").append(expressions.of(FieldType.BOOL, 1));
@@ -259,8 +296,5 @@ public final class RandomRules {
       return tickMs * random.nextInt(1, 13) + "ms";
     }
 
-    private Map<String, FieldType> fieldsOf(String trigger) {
-      return events.getOrDefault(trigger.replaceAll("\\(.*", ""), Map.of());
-    }
   }
 }

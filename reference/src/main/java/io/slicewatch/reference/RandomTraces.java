@@ -59,7 +59,9 @@ public final class RandomTraces {
       long tagNs = random.nextInt(8) == 0 ? nowNs - random.nextInt(2) : TraceEvent.NO_TAG;
       EventSchema type = pick(types);
       Map<String, Object> fields = new LinkedHashMap<>();
-      type.fields().forEach(field -> fields.put(field.name(), value(field.type())));
+      type.declaredFields().stream()
+          .filter(field -> !type.isOptional(type.indexOf(field.name())) || random.nextInt(3) > 0)
+          .forEach(field -> fields.put(field.name(), value(field.type())));
       String source = SOURCES.get(random.nextInt(sourceCount));
       events.add(new TraceEvent(type.name(), source, timeNs, tagNs, fields));
     }

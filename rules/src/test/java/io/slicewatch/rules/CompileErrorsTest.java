@@ -17,6 +17,7 @@ class CompileErrorsTest {
       event capture(hold: key, amount: decimal)
       event close(account: key)
       event odd(hold: text)
+      event pay(hold: key, tip: optional int, card: optional key)
       """;
 
   private static List<Diagnostic> errors(String text) {
@@ -42,6 +43,19 @@ class CompileErrorsTest {
           hold { state s { on hold or capture if amount > 1 } } | decimal in 'capture'      | one type
           hold { state s { on hold or capture if note == "" } } | does not have it          | own line
           hold { state s { on hold on close } }                 | none of the parameters    | close(hold = account)
+          hold { state s { on pay if tip > 1 } }                | may be absent             | has(tip) and
+          hold { state s { on pay if has(tip) or tip > 1 } }    | may be absent             | has(tip) and
+          hold { state s { on pay fail f"{tip}" } }             | may be absent             | has(tip) and
+          hold { state s { on pay if has(tip) on pay if tip > 1 } } | may be absent         | has(tip) and
+          card { state s { on pay } }                           | cannot be a parameter     | remove 'optional'
+          hold { state s { on hold if note in ("a", 1) } }      | cannot take text and int  | like with like
+          hold { state s { on hold if note in (hold) } }        | expected a literal        | list numbers
+          hold { state s { on hold if note not in ("a") } }     | before the whole test     | not (x in
+          hold { state s { on hold if amount in (1) == true } } | do not chain              | and
+          hold { state s { on hold if amount like "1*" } }      | must be text              | < or >
+          hold { state s { on hold if note like "a\\\\" } }     | escapes nothing           | backslash
+          hold { state s { on hold if abs(note) > 1 } }         | takes a number            | an int
+          hold { expect hold matched by close on note within 1s } | none of the parameters  | hold: key
           hold { state s { on odd } }                           | must be a key             | hold: key
           hold { state s { on hold after 1s -> done } }         | first state has no timer  | state start
           hold { state s { on hold } state s { } }              | defined twice             | rename
@@ -86,7 +100,7 @@ class CompileErrorsTest {
     assertThat(errors(EVENTS + "rule r per " + rule))
         .singleElement()
         .satisfies(error -> {
-          assertThat(error.place().line()).isEqualTo(5);
+          assertThat(error.place().line()).isEqualTo(6);
           assertThat(error.message()).contains(message);
           assertThat(error.fix()).contains(fix);
         });

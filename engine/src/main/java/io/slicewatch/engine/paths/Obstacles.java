@@ -68,6 +68,9 @@ public final class Obstacles {
             Expr.Not _,
             Expr.Binary _,
             Expr.Round _,
+            Expr.Abs _,
+            Expr.In _,
+            Expr.Like _,
             Expr.During _,
             Expr.InForce _ -> {}
         case Expr.Time _ -> reasons.add("it reads the time, which is only known within a bound");

@@ -151,7 +151,7 @@ final class MatchedBlock {
     long timeNs = events.timeNs(record);
     boolean joins = false;
     for (Gate gate = type.first; gate != null; ) {
-      boolean onEdge = false;
+      boolean onEdge = gate.leadingCell == 0;
       if (gate.leadingCell != 0) {
         long top = (cells[record + gate.leadingCell + BoundKeys.HASH] >>> Integer.SIZE) - firstTop;
         if (Long.compareUnsigned(top, topSpan) > 0) {

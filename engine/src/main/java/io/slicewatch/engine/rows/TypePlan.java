@@ -28,7 +28,7 @@ final class TypePlan {
     /** What {@link Matches#add} takes, once an event has passed. */
     long plan = NO_PLAN;
 
-    /** Whether the route binds several keys. */
+    /** Whether the route binds several keys, or none. */
     final boolean joins;
 
     private final long fromNs;
@@ -38,7 +38,7 @@ final class TypePlan {
       int[] leading = route.leadingFields();
       this.route = route;
       this.rule = route.rule().index();
-      this.joins = Integer.bitCount(route.mask()) > 1;
+      this.joins = Integer.bitCount(route.mask()) != 1;
       this.fromNs = route.fromNs();
       this.untilNs = route.untilNs();
       this.leadingCell = leading.length == 0 ? 0 : DecodedEvents.cellOf(leading[0]);
@@ -63,7 +63,7 @@ final class TypePlan {
       this.keyCells = keyCells;
       this.cell = cell;
       this.isInPlace =
-          IntStream.range(0, keyCells.length)
+          keyCells.length > 0 && IntStream.range(0, keyCells.length)
               .allMatch(i -> keyCells[i] == keyCells[0] + i * EventType.FIELD_CELLS);
       this.next = next;
     }

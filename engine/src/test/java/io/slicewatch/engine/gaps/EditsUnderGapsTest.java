@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A random rule has its messages and limits edited, and is later replaced. */
 class EditsUnderGapsTest {
-  private static final Pattern LIMIT = Pattern.compile("\\b[0-4]\\)(?=.* fail )");
+  private static final Pattern LIMIT = Pattern.compile("(?<!, )\\b[0-4]\\)(?=.* fail )");
 
   /** The replacement uses an event that never comes, so every verdict is the edited version's. */
   private static final class Edits {
@@ -74,7 +74,7 @@ class EditsUnderGapsTest {
   }
 
   static IntStream seeds() {
-    return RandomCase.seeds(300);
+    return RandomCase.seedsOfWholeLanguage(300);
   }
 
   @ParameterizedTest

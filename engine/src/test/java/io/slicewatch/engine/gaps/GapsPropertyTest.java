@@ -55,8 +55,12 @@ class GapsPropertyTest {
         RandomCase.seeds(100), IntStream.concat(IntStream.of(ONCE_FAILED), IntStream.of(TELLING)));
   }
 
+  static IntStream seedsOfWholeLanguage() {
+    return IntStream.concat(seeds(), RandomCase.seedsOfWholeLanguage(100)).distinct();
+  }
+
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("seedsOfWholeLanguage")
   void knownDropsAreReportedAndLeaveOtherBindingsExact(int seed) {
     RandomCase given = new RandomCase(seed, RULES, EVENTS);
     RandomGaps gaps = new RandomGaps(given);
@@ -105,7 +109,7 @@ class GapsPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("seedsOfWholeLanguage")
   void aViolationHoldsWhateverTheGapsHeld(int seed) {
     RandomCase given = new RandomCase(seed, RULES, EVENTS);
     RandomGaps gaps = someGaps(given);
@@ -422,7 +426,7 @@ class GapsPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("seedsOfWholeLanguage")
   void aChangedRuleBlamesNoOneForThePastAndItsOldTextFinishes(int seed) {
     RandomCase given = new RandomCase(seed, 1, EVENTS);
     RuleSet edited = RuleSet.compile(given.writer.declarations() + given.writer.rule("r0"));

@@ -216,6 +216,7 @@ final class RandomGaps {
     Map<String, Object> fields = new HashMap<>(event.fields());
     given.rules.event(event.type()).fields().stream()
         .filter(field -> field.type() != FieldType.KEY)
+        .filter(field -> !field.isPresence() || fields.containsKey(field.declaredName()))
         .forEach(field -> fields.put(field.name(), given.traces.value(field.type())));
     return TraceEvent.of(event.type(), event.source(), event.timeNs(), fields);
   }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class StepTest {
   static IntStream seeds() {
-    return RandomCase.seeds(100);
+    return RandomCase.seedsOfWholeLanguage(100);
   }
 
   /** Whole traces seldom put a value on the very edge of a range, so this does it on purpose. */

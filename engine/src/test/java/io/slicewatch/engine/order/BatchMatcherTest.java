@@ -29,7 +29,7 @@ class BatchMatcherTest {
 
   @Test
   void findsEveryBindingThatOverlapsTheRange() {
-    RandomCase.seeds(80).forEach(seed -> check(new RandomCase(seed, 5, 60)));
+    RandomCase.seedsOfWholeLanguage(80).forEach(seed -> check(new RandomCase(seed, 5, 60)));
 
     assertThat(matchCount).isGreaterThan(1_000);
     assertThat(spreadElsewhere).isPositive();

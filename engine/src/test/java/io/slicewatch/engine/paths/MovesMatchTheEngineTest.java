@@ -38,7 +38,7 @@ class MovesMatchTheEngineTest {
 
   @Test
   void movesLeaveWhatTheEngineLeavesAndHideNoVerdict() {
-    RandomCase.seeds(150)
+    RandomCase.seedsOfWholeLanguage(150)
         .forEach(seed -> {
           RandomCase given = new RandomCase(seed, 300, MovesMatchTheEngineTest::rulesWithFamilies);
           try (Run run = new Run(given, "seed " + seed + "\n" + given.text)) {

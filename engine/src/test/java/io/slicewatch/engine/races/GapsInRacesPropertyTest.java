@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random stamped traces of which some events are dropped, and others hidden in gaps. */
 final class GapsInRacesPropertyTest {
   static IntStream seeds() {
-    return RandomCase.seeds(200);
+    return RandomCase.seedsOfWholeLanguage(200);
   }
 
   /** Each gap is the very instant at which its event truly happened. */

@@ -25,7 +25,7 @@ final class RacesPropertyTest {
   private static final long TICK_NS = 1_000_000;
 
   static IntStream seeds() {
-    return RandomCase.seeds(300);
+    return RandomCase.seedsOfWholeLanguage(300);
   }
 
   /** What truly happened, and how it was stamped. */

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.stream.IntStream;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -35,6 +36,7 @@ public final class EventType {
   private final Set<String> dispensableFields;
   private final EventSchema schema;
   private final FieldType[] fieldTypes;
+  private final int[] presences;
   private Route[] routes = {};
   private int usedCells;
 
@@ -47,6 +49,7 @@ public final class EventType {
     this.dispensableFields = Set.copyOf(dispensableFields);
     this.schema = declaration.schema();
     this.fieldTypes = schema.types();
+    this.presences = IntStream.range(0, fieldTypes.length).map(schema::presenceOf).toArray();
     this.isBound = new boolean[fieldTypes.length];
   }
 
@@ -115,7 +118,7 @@ public final class EventType {
    * @param offsets from {@link #locateFields}
    */
   public boolean hasValue(int field, byte[] bytes, int[] offsets) {
-    int presence = schema.presenceOf(field);
+    int presence = presences[field];
     int offset = offsets[field];
     if (offset < 0 || schema.fields().get(field).isPresence()) {
       return false;

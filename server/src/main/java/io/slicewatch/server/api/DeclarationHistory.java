@@ -228,9 +228,16 @@ final class DeclarationHistory {
     }
     return tries.stream()
         .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
+        .map(type -> type.schema().fields().isEmpty() ? withMark(type) : type)
         .map(spelt)
         .distinct()
         .toList();
+  }
+
+  /** Lanes take a schema with no fields for an undeclared event's, so this has one that none reads. */
+  private static EventDeclaration withMark(EventDeclaration event) {
+    EventSchema schema = EventSchema.of(event.name(), EventSchema.Field.presenceOf("fields"));
+    return new EventDeclaration(schema, event.spelling(), List.of("fields"), Set.of(), Set.of(), null);
   }
 
   private static boolean isOpen(Route route) {
