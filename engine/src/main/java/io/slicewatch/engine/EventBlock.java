@@ -163,6 +163,17 @@ public final class EventBlock {
     size = 0;
   }
 
+  /** Returns the index of the first event after a time, searching from an index. */
+  public int firstAfter(long timeNs, int from) {
+    int low = from;
+    for (int high = size; low < high; ) {
+      int middle = (low + high) >>> 1;
+      low = timesNs[middle] <= timeNs ? middle + 1 : low;
+      high = timesNs[middle] <= timeNs ? high : middle;
+    }
+    return low;
+  }
+
   public int size() {
     return size;
   }

@@ -25,6 +25,18 @@ public interface GapHooks {
    */
   Interest interest(int rule);
 
+  /**
+   * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until the
+   * next notice. It leaves out the steps that may truly have come after the start of a gap.
+   */
+  Interest interestInUnkept(int rule);
+
+  /**
+   * Returns the bindings whose every step must be shown, or null if there is none. The same goes
+   * for those that contain one. Call this at the rule's cut.
+   */
+  @Nullable KeptBindings kept(int rule);
+
   /** A lost or late event touches the engine's range. Earlier timers have fired. */
   void lost(Route route, EventBlock block, int event);
 

@@ -85,6 +85,11 @@ public final class BindingMap {
     return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
   }
 
+  /** Whether a binding with this mask and hash is here. It is wrong once in billions. */
+  public boolean mayHave(int mask, int keysHash) {
+    return slots != null && slots.first(0, hash(mask, keysHash)) != Slots.NONE;
+  }
+
   int partCount() {
     int parts = 0;
     for (int count : countByPartMask) {

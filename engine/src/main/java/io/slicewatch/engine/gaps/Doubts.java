@@ -8,6 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -84,10 +85,23 @@ public final class Doubts implements GapHooks {
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = trackerForStretch(rule);
-      Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
+      Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
       return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;
+  }
+
+  @Override
+  public Interest interestInUnkept(int rule) {
+    Tracker tracker = find(rule);
+    Interest none = hasStarted(rule) ? Interest.IDLE : UNSTARTED;
+    return tracker == null ? none : Editions.interestOf(tracker, tracker.interestInUnkept());
+  }
+
+  @Override
+  public @Nullable KeptBindings kept(int rule) {
+    Tracker tracker = find(rule);
+    return tracker == null ? null : tracker.stores.kept();
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {

@@ -48,8 +48,7 @@ final class Editions {
   }
 
   /** While an edit lies ahead, adds every event and timer, so that its time is not missed. */
-  static Interest interestOf(Tracker tracker) {
-    Interest own = tracker.interest();
+  static Interest interestOf(Tracker tracker, Interest own) {
     if (own.isIdle() || tracker.cases.shape().version.nextEditNs() == Long.MAX_VALUE) {
       return own;
     }

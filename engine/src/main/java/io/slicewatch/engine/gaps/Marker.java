@@ -82,17 +82,17 @@ final class Marker {
   }
 
   /** Whether events of a trigger, or deadlines, may need a mark if they leave no trace in a row. */
-  boolean wants(int state, int trigger, boolean isQuiet) {
+  boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks) {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
     boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
-    return (mayEnd && wants(state, trigger, true, isQuiet))
-        || (mayStay && wants(state, trigger, false, isQuiet));
+    return (mayEnd && wants(state, trigger, true, isQuiet, hasMarks))
+        || (mayStay && wants(state, trigger, false, isQuiet, hasMarks));
   }
 
-  private boolean wants(int state, int trigger, boolean ends, boolean isQuiet) {
+  private boolean wants(int state, int trigger, boolean ends, boolean isQuiet, boolean hasMarks) {
     long everNs = Long.MAX_VALUE;
-    return ((hasMarks()
+    return ((hasMarks
                 || mayHaveOldDoubt(state, presumption.lastHiddenNs())
                 || mayHaveOldDoubt(state, everNs))
             && mattersIfMarked(state, trigger, ends, everNs))

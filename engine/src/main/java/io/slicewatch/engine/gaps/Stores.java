@@ -2,8 +2,10 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.KeptBindings;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** All that one rule's doubt keeps by binding, and the number that each store has in snapshots. */
 record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
@@ -57,6 +59,17 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     long digest = cases.table.digest() * 31 + cases.marks.map().digest();
     digest = digest * 31 + cases.abandoned.map().digest();
     return digest * 31 + cases.lull.map().digest() + heldBack.digest();
+  }
+
+  /** A part's mark is read only at a failure, and asks for no step to be shown. */
+  @Nullable KeptBindings kept() {
+    cases.marker.catchUp();
+    int fullMask = cases.shape().version.fullMask();
+    return cases.table.size() == 0 && !cases.marks.hasAny()
+        ? null
+        : (mask, hash) ->
+            cases.table.mayHave(mask, hash)
+                || (mask == fullMask && cases.marks.map().mayHave(mask, hash));
   }
 
   /** Sends some cases and marks to disk. */

@@ -91,23 +91,32 @@ final class Tracker {
     if (!hasCases && presumption.isExact() && holdsNone && !marker.hasMarks()) {
       return Interest.IDLE;
     }
+    return interest(hasCases, marker.hasMarks(), isStartNear);
+  }
+
+  /** What an engine would want that had no case and no mark, away from the start of any gap. */
+  Interest interestInUnkept() {
+    return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
+  }
+
+  private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear) {
     int index =
         (hasCases ? 1 : 0)
-            + (marker.hasMarks() ? 2 : 0)
+            + (hasMarks ? 2 : 0)
             + (isQuiet ? 4 : 0)
             + (isOverflowing ? 8 : 0)
             + (isStartNear ? 16 : 0);
     Interest interest = interests[index];
     if (interest == null) {
-      interest = chooseSteps(hasCases, isStartNear);
+      interest = chooseSteps(hasCases, hasMarks, isStartNear);
       interests[index] = interest;
     }
     return cases.lull.addTo(interest);
   }
 
-  private Interest chooseSteps(boolean hasCases, boolean isStartNear) {
+  private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear) {
     RuleShape shape = cases.shape();
-    boolean isNeeded = marker.isNeeded();
+    boolean isNeeded = hasMarks || !presumption.isExact();
     boolean[] events = new boolean[shape.version.rule().triggers().size()];
     boolean[][] untraced = new boolean[events.length][shape.version.stateCount() + 1];
     boolean[] timers = new boolean[shape.version.stateCount()];
@@ -116,12 +125,12 @@ final class Tracker {
       events[trigger] |=
           !shape.isFull(trigger) && (!shape.isFlat() || marker.wantsPartial(trigger));
       for (int state = World.ABSENT; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet);
+        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet, hasMarks);
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
-      timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
+      timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks);
     }
     int fullMask = shape.version.fullMask();
     return new Interest(

@@ -118,9 +118,7 @@ final class HeldView {
     if (hasFewerThan(events)) {
       return untilNs;
     }
-    List<Batch> overlapping = new ArrayList<>(batches);
-    overlapping.removeIf(batch -> batch.maxNs <= afterNs || batch.minNs > untilNs);
-    pages(afterNs, untilNs).forEach(page -> overlapping.add(page.batch()));
+    List<Batch> overlapping = batches(afterNs, untilNs);
     long firstNs = untilNs;
     for (Batch batch : overlapping) {
       firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
@@ -166,6 +164,14 @@ final class HeldView {
   /** Starts to fetch a stretch from disk, and tells whether all of it is in memory. */
   boolean load(long afterNs, long untilNs) {
     return backlog == null || backlog.load(pages(afterNs, untilNs));
+  }
+
+  /** Returns the batches that may have events in a stretch that has been loaded. */
+  List<Batch> batches(long afterNs, long untilNs) {
+    List<Batch> overlapping = new ArrayList<>(batches);
+    overlapping.removeIf(batch -> batch.maxNs <= afterNs || batch.minNs > untilNs);
+    pages(afterNs, untilNs).forEach(page -> overlapping.add(page.batch()));
+    return overlapping;
   }
 
   /** Picks from a stretch that has been loaded, for each batch up to a time of its own in that. */

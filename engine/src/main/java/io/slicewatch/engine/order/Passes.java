@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link Cohort} through an inbox's events and notices, a window that fits at a time. */
 final class Passes {
@@ -60,6 +61,9 @@ final class Passes {
 
   /** No step is possible without more of a stretch than fits in memory. */
   private record Crowded(long afterNs, long untilNs) implements Outcome {}
+
+  /** A filter takes no step between two notices that are closer than this. */
+  private static final long NOTICE_CLUSTER_NS = 10_000_000;
 
   private static final int LARGE_WINDOW_SHARES = 2;
 
@@ -138,9 +142,32 @@ final class Passes {
   /** Applies one window, and tells whether another call would get further. */
   boolean advance(TraceSink sink, Cohort cohort, BitSet rules) {
     sink.starting(rules, cohort.stopNs());
+    long stopNs = sink.filter() == null ? cohort.stopNs() : endOfNextNotices(cohort);
+    Cohort shortened = new Cohort(cohort.cutNs(), stopNs, cohort.frontierNs(), cohort.reached());
+    return advanceToStop(sink, shortened, rules)
+        || (stopNs < cohort.stopNs() && rules.stream().anyMatch(r -> sink.cutNs(r) == stopNs));
+  }
+
+  /** A notice changes which steps the engine must see, so a filter's pass ends there. */
+  private long endOfNextNotices(Cohort cohort) {
+    long endNs = Long.MAX_VALUE;
+    for (GapNotice notice : sortedNotices()) {
+      if (notice.atNs() > cohort.cutNs() && notice.atNs() <= Times.plus(endNs, NOTICE_CLUSTER_NS)) {
+        endNs = notice.atNs();
+      }
+    }
+    return Math.min(endNs, cohort.stopNs());
+  }
+
+  private static TraceSink unfiltered(TraceSink sink, BitSet rules, long untilNs) {
+    PassFilter filter = sink.filter();
+    return filter == null ? sink : filter.bypass(sink, rules, untilNs);
+  }
+
+  private boolean advanceToStop(TraceSink sink, Cohort cohort, BitSet rules) {
     Crowds crowds = sink.crowds();
     if (crowds != null && cohort.reached() != null) {
-      return advanceInInstant(sink, crowds, cohort, rules);
+      return advanceInInstant(unfiltered(sink, rules, cohort.cutNs() + 1), crowds, cohort, rules);
     }
     Outcome outcome = tryWindow(sink, cohort, rules, held.view(null));
     if (crowds == null || !(outcome instanceof Crowded crowded)) {
@@ -220,16 +247,25 @@ final class Passes {
     }
     Supplier<Outcome> work =
         () -> {
+          int given = rules.cardinality();
           applyWindow(sink, rules, view, cutNs, untilNs);
-          return untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
+          return untilNs < cohort.stopNs() || rules.cardinality() < given
+              ? Went.ON
+              : Went.TO_A_STOP;
         };
     return isLarge(view, cutNs, untilNs) ? inLargeWindow(sink, work) : work.get();
   }
 
   private void applyWindow(TraceSink sink, BitSet rules, HeldView view, long cutNs, long untilNs) {
-    view.pick(window, cutNs, untilNs, _ -> untilNs);
-    sortWindow(rules, cutNs);
-    apply(sink, rules, cutNs, untilNs);
+    PassFilter filter = sink.filter();
+    if (filter != null) {
+      Pass.Extent extent = new Pass.Extent(cutNs, cutNs, untilNs, untilNs, untilNs, true);
+      filter.take(new FilteredPass(this, sink, view, window, extent), rules);
+    } else {
+      view.pick(window, cutNs, untilNs, _ -> untilNs);
+      sortWindow(rules, cutNs);
+      apply(sink, rules, cutNs, untilNs);
+    }
     held.unload(cutNs, untilNs);
   }
 
@@ -258,16 +294,9 @@ final class Passes {
       // Surroundings that are many windows long are sorted once for as much as they settle.
       boolean isLarge = isLarge(view, afterNs, lastNs);
       long endNs = Math.min(horizonNs, isLarge ? cohort.stopNs() : stopNs);
-      Supplier<Long> work =
-          () -> {
-            view.pick(
-                window,
-                afterNs,
-                lastNs,
-                each -> Math.min(lastNs, Times.plus(horizonNs, each.mostEarlyNs)));
-            sortWindow(rules, afterNs);
-            return prepareAndApply(sink, lookahead, rules, cutNs, endNs, horizonNs);
-          };
+      Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
+      Pass pass = new FilteredPass(this, sink, view, window, extent);
+      Supplier<Long> work = () -> take(sink.filter(), pass, rules);
       long untilNs = isLarge ? inLargeWindow(sink, work) : work.get();
       aheadNs *= isLarge ? 2 : AHEAD_GROWTH;
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs();
@@ -285,13 +314,33 @@ final class Passes {
     }
   }
 
-  /** Returns how far the lookahead, which is shown the sorted window, let the rules go. */
-  private long prepareAndApply(
-      TraceSink sink, Lookahead lookahead, BitSet rules, long cutNs, long stopNs, long horizonNs) {
-    if (around.capacity() < window.size()) {
-      around = new EventBlock(window.size() + Math.min(window.size() / 2, MOST_WINDOW_EVENTS));
+  private static long take(@Nullable PassFilter filter, Pass pass, BitSet rules) {
+    if (filter != null) {
+      return filter.take(pass, rules);
     }
-    window.fill(around, 0, window.size());
+    pass.wholeBlock(rules);
+    return pass.give(rules, pass.extent().stopNs());
+  }
+
+  /** Returns the block that a lookahead is shown. If it lacks room, that is a new one. */
+  EventBlock around(int events) {
+    if (around.capacity() < events) {
+      around = new EventBlock(events + Math.min(events / 2, MOST_WINDOW_EVENTS));
+    }
+    return around;
+  }
+
+  /** Moves the picked events that some rules use to that block, in order. */
+  EventBlock fillAround(BitSet rules, long afterNs) {
+    sortWindow(rules, afterNs);
+    window.fill(around(window.size()), 0, window.size());
+    window.clear();
+    return around;
+  }
+
+  /** Returns how far the lookahead, which is shown that block, let the rules go. */
+  long prepareAndApply(
+      TraceSink sink, Lookahead lookahead, BitSet rules, long cutNs, long stopNs, long horizonNs) {
     BitSet stopped = stoppedBy(cutNs, rules);
     rules.andNot(stopped);
     long untilNs =
@@ -302,7 +351,6 @@ final class Passes {
     }
     lookahead.applied();
     around.clear();
-    window.clear();
     return untilNs;
   }
 
@@ -318,7 +366,7 @@ final class Passes {
   }
 
   /** Applies a window, or starts an instant, that no lookahead can be shown. */
-  private boolean advanceInCrowd(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
+  private boolean advanceInCrowd(TraceSink given, Crowds crowds, Cohort cohort, BitSet rules) {
     HeldView view = held.view(typesOf(rules));
     long cutNs = cohort.cutNs();
     long stopNs = Math.min(cohort.stopNs(), Times.plus(cutNs, CROWD_STEP_NS));
@@ -327,6 +375,7 @@ final class Passes {
     if (!isInstant && !view.load(cutNs, untilNs)) {
       return false;
     }
+    TraceSink sink = unfiltered(given, rules, untilNs);
     Lookahead lookahead = sink.lookahead();
     BitSet unsure = new BitSet();
     BitSet running = (BitSet) rules.clone();
@@ -379,7 +428,7 @@ final class Passes {
             : afterNsByType(rule -> rules.get(rule) ? afterNs : Long.MAX_VALUE));
   }
 
-  private List<GapNotice> sortedNotices() {
+  List<GapNotice> sortedNotices() {
     if (!noticesSorted) {
       notices.sort(GapNotice.ORDER);
       noticesSorted = true;
@@ -387,9 +436,13 @@ final class Passes {
     return notices;
   }
 
-  /** Applies a stretch of the sorted window. */
-  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
-    int rank = window.firstAfter(cutNs, 0);
+  private int firstAfter(long timeNs, int from) {
+    return around.size() > 0 ? around.firstAfter(timeNs, from) : window.firstAfter(timeNs, from);
+  }
+
+  /** Applies a stretch of the sorted window, or of the block that it has been moved to. */
+  void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
+    int rank = firstAfter(cutNs, 0);
     for (GapNotice notice : sortedNotices()) {
       if (notice.atNs() > cutNs && notice.atNs() <= untilNs) {
         rank = applyEvents(sink, rules, rank, notice.atNs() - (notice.precedesEvents() ? 1 : 0));
@@ -403,7 +456,7 @@ final class Passes {
 
   /** Applies the window from a rank up to a time, and returns the rank after that. */
   private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
-    int end = window.firstAfter(untilNs, from);
+    int end = firstAfter(untilNs, from);
     if (block.capacity() < Math.min(MOST_BLOCK_EVENTS, end - from)) {
       block = new EventBlock(Math.min(MOST_BLOCK_EVENTS, (end - from) * 3 / 2));
     }

@@ -9,12 +9,12 @@ import java.util.Arrays;
  * them, so the cost does not depend on how many sources there are. Events that do share them are
  * sorted again among themselves. Only equal times need a comparison.
  */
-final class TimeSort {
+public final class TimeSort {
   private static final int INSERTION_SORT_EVENTS = 24;
   private static final int MAX_DIGIT_BITS = 12;
 
   /** Orders two events with the same time. */
-  interface Ties {
+  public interface Ties {
     int compare(int event, int other);
   }
 
@@ -28,12 +28,12 @@ final class TimeSort {
   private int[] counts = new int[0];
   private int size;
 
-  TimeSort(Ties ties) {
+  public TimeSort(Ties ties) {
     this.ties = ties;
   }
 
   /** Returns the array in which to put up to this many indexes. */
-  int[] start(int most) {
+  public int[] start(int most) {
     if (indexes.length < most) {
       int capacity = Math.max(most, 2 * indexes.length);
       indexes = new int[capacity];
@@ -43,7 +43,7 @@ final class TimeSort {
     return indexes;
   }
 
-  void sort(long[] timesNs, int count) {
+  public void sort(long[] timesNs, int count) {
     size = count;
     sort(timesNs, 0, count);
   }

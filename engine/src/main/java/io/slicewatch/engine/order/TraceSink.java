@@ -5,6 +5,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public interface TraceSink {
       }
 
       @Override
+      public @Nullable PassFilter filter() {
+        return engine.sieve();
+      }
+
+      @Override
       public void apply(EventBlock block, BitSet rules) {
         engine.apply(block, rules);
       }
@@ -60,6 +66,11 @@ public interface TraceSink {
     return null;
   }
 
+  /** What takes the uneventful steps in its place, or null if it wants every event. */
+  default @Nullable PassFilter filter() {
+    return null;
+  }
+
   /** Where its rules are in crowds, or null if they may just stop in front of one. */
   default @Nullable Crowds crowds() {
     return null;
@@ -76,4 +87,10 @@ public interface TraceSink {
 
   /** Fires the rules' timers up to and including a time, which becomes their cut. */
   void advance(BitSet rules, long timeNs);
+
+  /** Hears of a run of events that a filter has seen, of which it may read a few by index. */
+  default void passed(int events, IntFunction<EventBlock> alone, BitSet rules) {}
+
+  /** Hears that its filter too has taken some rules as far as they were {@link #advance}d. */
+  default void reached(BitSet rules, long timeNs) {}
 }

@@ -86,6 +86,7 @@ final class Window {
 
   void clear() {
     events.clear();
+    order.sort(events.timesNs, 0);
   }
 
   private int compareTie(int event, int other) {

@@ -116,7 +116,7 @@ final class ChainKinds {
     return new Kind(contests, shortestTimerNs);
   }
 
-  private static Contest contest(RuleRaces races, int mask, int[] triggers) {
+  static Contest contest(RuleRaces races, int mask, int[] triggers) {
     RuleVersion rule = races.rule();
     List<int[]> pairs = new ArrayList<>();
     Commutation commutation = races.commutation();

@@ -181,6 +181,24 @@ public final class Races implements Lookahead, VerdictSink {
     return untilNs;
   }
 
+  /** Hears, in place of {@link #prepare}, that events up to a time have been taken unseen. */
+  public void noteUnseen(int grade, long untilNs) {
+    followProgram();
+    noteGrade(grade, untilNs);
+    mayGoOn = false;
+  }
+
+  private void noteGrade(int grade, long untilNs) {
+    gradeUntilNs[grade] = Math.max(gradeUntilNs[grade], untilNs);
+    hasSeenErrors |= grade != ErrorGrade.EXACT;
+  }
+
+  /** Returns what tells which of a rule's events may go unseen, good until the program changes. */
+  public RaceTerms terms(int rule) {
+    followProgram();
+    return new RaceTerms(ofRule(rule));
+  }
+
   private boolean mayMeetGaps(int rule) {
     return !engine.gaps().interest(rule).isIdle();
   }
@@ -188,8 +206,7 @@ public final class Races implements Lookahead, VerdictSink {
   /** Gets ready for the rows to take a stretch. */
   private void admit(BitSet rules, Slices slices, Stretch stretch, int grade) {
     startJudging(rules, new FailureJudge(engine, slices, stretch.cutNs()));
-    gradeUntilNs[grade] = Math.max(gradeUntilNs[grade], stretch.untilNs());
-    hasSeenErrors |= grade != ErrorGrade.EXACT;
+    noteGrade(grade, stretch.untilNs());
     rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
     rules.stream()
         .mapToObj(this::ofRule)

@@ -1,0 +1,7 @@
+package io.slicewatch.engine;
+
+/** The bindings of one rule about which something is kept, besides an instance. */
+public interface KeptBindings {
+  /** Returns false only if the binding with this mask and {@link Binding#hash} is not one. */
+  boolean mayHave(int mask, int keysHash);
+}

@@ -1,0 +1,105 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/** A {@link Pass} over the loaded events of a view. */
+final class FilteredPass implements Pass {
+  private final Passes passes;
+  private final TraceSink sink;
+  private final HeldView view;
+  private final Window window;
+  private final Extent extent;
+
+  FilteredPass(Passes passes, TraceSink sink, HeldView view, Window window, Extent extent) {
+    this.passes = passes;
+    this.sink = sink;
+    this.view = view;
+    this.window = window;
+    this.extent = extent;
+  }
+
+  @Override
+  public Extent extent() {
+    return extent;
+  }
+
+  @Override
+  public List<GapNotice> notices() {
+    return passes.sortedNotices();
+  }
+
+  private long endNs(Batch batch) {
+    return Math.min(extent.lastNs(), Times.plus(extent.horizonNs(), batch.mostEarlyNs));
+  }
+
+  private List<Batch> batches() {
+    return view.batches(extent.afterNs(), extent.lastNs());
+  }
+
+  @Override
+  public void forEachBatch(BatchMatcher matcher, MatchVisitor visitor) {
+    for (Batch batch : batches()) {
+      BatchMatches matches = batch.matches(matcher);
+      visitor.visit(
+          matches, matches.firstAfter(extent.afterNs()), matches.firstAfter(endNs(batch)));
+    }
+  }
+
+  @Override
+  public EventBlock emptyBlock(int events) {
+    return passes.around(events);
+  }
+
+  @Override
+  public EventBlock wholeBlock(BitSet rules) {
+    view.pick(window, extent.afterNs(), extent.lastNs(), this::endNs);
+    return passes.fillAround(rules, extent.afterNs());
+  }
+
+  @Override
+  public void fillWithLateEvents(BitSet rules) {
+    for (Batch batch : batches()) {
+      if (batch.hasLateEvents()) {
+        int from = window.events.size();
+        window.pick(batch, extent.cutNs(), extent.stopNs());
+        window.events.keep(from, event -> (window.events.flags[event] & EventBlock.LATE) != 0);
+      }
+    }
+    passes.fillAround(rules, extent.afterNs());
+  }
+
+  @Override
+  public long give(BitSet rules, long stopNs) {
+    if (extent.isExact()) {
+      passes.apply(sink, rules, extent.cutNs(), stopNs);
+      passes.around(0).clear();
+      return stopNs;
+    }
+    Lookahead lookahead = Objects.requireNonNull(sink.lookahead());
+    return passes.prepareAndApply(
+        sink, lookahead, rules, extent.cutNs(), stopNs, extent.horizonNs());
+  }
+
+  @Override
+  public void reached(BitSet rules, long timeNs) {
+    for (Batch batch : view.batches(extent.cutNs(), timeNs)) {
+      int from = batch.firstAfter(extent.cutNs());
+      sink.passed(batch.firstAfter(timeNs) - from, event -> alone(batch, from + event), rules);
+    }
+    sink.reached(rules, timeNs);
+  }
+
+  private EventBlock alone(Batch batch, int event) {
+    EventBlock block = new EventBlock(1);
+    batch.unpack(event, event + 1, window.events);
+    window.events.addTo(block, 0);
+    window.clear();
+    return block;
+  }
+}

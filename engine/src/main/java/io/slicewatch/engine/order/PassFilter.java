@@ -1,0 +1,16 @@
+package io.slicewatch.engine.order;
+
+import java.util.BitSet;
+
+/** Takes itself the steps that cannot bear on a verdict, and gives a sink only the other events. */
+public interface PassFilter {
+  /**
+   * Takes some rules through as much of a pass as it can, and returns how far that is.
+   *
+   * @param rules loses those that got to another time. They need another call
+   */
+  long take(Pass pass, BitSet rules);
+
+  /** Returns a sink that may be given all of some rules' events up to a time, with no filter. */
+  TraceSink bypass(TraceSink sink, BitSet rules, long untilNs);
+}

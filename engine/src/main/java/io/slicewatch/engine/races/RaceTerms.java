@@ -1,0 +1,44 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.KeptBindings;
+import io.slicewatch.engine.Sources;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of one rule's bindings the {@link RaceSearch} could pick, if it were shown them. */
+public final class RaceTerms {
+  private final RuleRaces races;
+
+  RaceTerms(RuleRaces races) {
+    this.races = races;
+  }
+
+  /** Whether even an event that races with nothing must be shown. */
+  public boolean wantsEveryEvent() {
+    return races.commutation().isSteeredByTime() || races.storedTimes().isNeeded();
+  }
+
+  /** The bindings that a race has left in doubt or is being replayed for, or null for none. */
+  public @Nullable KeptBindings kept() {
+    return races.raced.size() + races.picked.size() == 0
+        ? null
+        : (mask, hash) -> races.raced.mayHave(mask, hash) || races.picked.mayHave(mask, hash);
+  }
+
+  /** The pairs whose order can matter, among the triggers of a whole binding's events. */
+  public List<int[]> rivals(int[] triggers) {
+    return ChainKinds.contest(races, races.rule().fullMask(), triggers).pairs();
+  }
+
+  /** Whether two triggers can start the same timer. See {@link TimerStarts}. */
+  public boolean shareTimer(int trigger, int other) {
+    int family = races.commutation().timerFamily(trigger);
+    return family != Commutation.NO_TIMER && family == races.commutation().timerFamily(other);
+  }
+
+  /** Whether a source or a tag shows which of two events of a block came first. */
+  public static boolean isProved(Sources sources, EventBlock block, int earlier, int later) {
+    return SliceEvent.isProved(sources, block, earlier, later);
+  }
+}

@@ -1,0 +1,103 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.wire.Keys;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the engine all that it needs of the rings, for rules that get every event for a while. */
+final class HandOvers {
+  private final Engine engine;
+  private final RingStore rings;
+
+  HandOvers(Engine engine, RingStore rings) {
+    this.engine = engine;
+    this.rings = rings;
+  }
+
+  /** Hands over the instances whose deadlines are at or before a time. */
+  void due(BitSet rules, long untilNs) {
+    for (int rule : rules.stream().filter(rings::holdsAny).toArray()) {
+      rings.handOverDue(rule, rings.cutNs(rule), untilNs, _ -> true, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Hands over the instances that a block's events match. */
+  void matching(EventBlock block, BitSet rules) {
+    if (rules.stream().noneMatch(rings::holdsAny)) {
+      return;
+    }
+    for (int event = 0; event < block.size(); event++) {
+      for (Entrance entrance : rings.families().entrances(block.type(event))) {
+        long members = 0;
+        for (long rest = entrance.members(); rest != 0; rest &= rest - 1) {
+          int rule = entrance.family.rule(Long.numberOfTrailingZeros(rest)).index();
+          members |= rules.get(rule) && rings.holdsAny(rule) ? Long.lowestOneBit(rest) : 0;
+        }
+        if (members != 0) {
+          int member = Long.numberOfTrailingZeros(members);
+          matching(entrance, members, Binding.of(entrance.route(member), block, event).keys());
+        }
+      }
+    }
+  }
+
+  private void matching(Entrance entrance, long members, byte[] keys) {
+    byte[] padded = Arrays.copyOf(keys, keys.length + Long.BYTES);
+    if (!entrance.isWhole()) {
+      rings.handOverChildren(
+          entrance.family, members, entrance.mask, padded, 0, keys.length, Integer.MAX_VALUE);
+      return;
+    }
+    long hash = 0;
+    for (int at = 0; at < keys.length; at += Keys.length(keys, at)) {
+      hash = Binding.combine(hash, engine.program().hashKey(keys, at, Keys.length(keys, at)));
+    }
+    hash ^= entrance.family.salt;
+    long place = rings.find(hash, entrance.family, padded, 0, keys.length);
+    if (place != RingStore.NONE) {
+      rings.handOver(hash, place, members);
+    }
+  }
+
+  /** Returns a sink that hands over what each block matches, and keeps the rings' cuts in step. */
+  TraceSink before(TraceSink sink) {
+    return new TraceSink() {
+      @Override
+      public long cutNs(int rule) {
+        return sink.cutNs(rule);
+      }
+
+      @Override
+      public @Nullable Lookahead lookahead() {
+        return sink.lookahead();
+      }
+
+      @Override
+      public void apply(EventBlock block, BitSet rules) {
+        matching(block, rules);
+        sink.apply(block, rules);
+      }
+
+      @Override
+      public void apply(GapNotice notice, BitSet rules) {
+        sink.apply(notice, rules);
+      }
+
+      @Override
+      public void advance(BitSet rules, long timeNs) {
+        sink.advance(rules, timeNs);
+        rules.stream().forEach(rule -> rings.advanced(rule, timeNs, 0));
+        sink.reached(rules, timeNs);
+      }
+    };
+  }
+}

@@ -1,0 +1,44 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.Families;
+import java.util.function.Function;
+import io.slicewatch.engine.paths.RuleFamily;
+
+/** The {@link FamilyTerms} of one pass, by entrance. */
+final class PassTerms {
+  final Entrance[] entrances;
+  final FamilyTerms[] families;
+  final boolean[] isWhole;
+
+  /** The members in the pass that take an entrance's events. */
+  final long[] applying;
+
+  /** Those of them for which the engine must see each one. */
+  final long[] wanting;
+
+  PassTerms(Families all, Function<RuleFamily, FamilyTerms> terms, long timeNs) {
+    int count = all.entranceCount();
+    entrances = new Entrance[count];
+    families = new FamilyTerms[count];
+    isWhole = new boolean[count];
+    applying = new long[count];
+    wanting = new long[count];
+    for (int id = 0; id < count; id++) {
+      Entrance entrance = all.entrance(id);
+      entrances[id] = entrance;
+      families[id] = terms.apply(entrance.family);
+      isWhole[id] = entrance.isWhole();
+      applying[id] = families[id].active & entrance.membersAt(timeNs);
+      wanting[id] = families[id].wanting(entrance, applying[id]);
+    }
+  }
+
+  /** Leaves out the members that are no longer active. */
+  void narrow() {
+    for (int id = 0; id < entrances.length; id++) {
+      applying[id] &= families[id].active;
+      wanting[id] &= families[id].active;
+    }
+  }
+}

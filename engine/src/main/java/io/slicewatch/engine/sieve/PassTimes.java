@@ -1,0 +1,88 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Pass;
+
+/**
+ * How far one pass goes, and which times in it are too near to something to be taken unseen.
+ *
+ * @param untilNs the events after the cut and up to this time are <em>due</em>
+ * @param errorNs no event that the sieve takes, and no deadline in the rings, is further off
+ * @param settledNs a deadline up to this time can race with no notice, and with no event that is not
+ *     shown
+ */
+record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
+  /** A worse time is the engine's, since the worst error in the rings holds every cut back. */
+  static final int MOST_ERROR_NS = 1 << 26;
+
+  /** With this many matches, more input is surely about to come. */
+  private static final int BUSY_MATCHES = 1024;
+
+  /** Works out the times of a pass, and marks the matches that are odd because of theirs. */
+  static PassTimes of(Pass pass, MatchWindow window, int storedErrorNs) {
+    Pass.Extent extent = pass.extent();
+    int boundNs = Math.max(window.mostEarlyNs, window.mostLateNs);
+    int errorNs =
+        Math.max(
+            storedErrorNs, ErrorGrade.errorNs(ErrorGrade.of(Math.min(boundNs, MOST_ERROR_NS))));
+    long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -errorNs);
+    // Going on to the last possible instant would hand over every row that is due in between.
+    boolean stopsShort = window.size >= BUSY_MATCHES && safeNs > extent.cutNs();
+    long untilNs = stopsShort ? Math.min(safeNs, extent.stopNs()) : extent.stopNs();
+    if (Times.plus(untilNs, window.mostLateNs) > extent.horizonNs()) {
+      untilNs = beforeUnseenRivals(window, extent, untilNs);
+    }
+    long noticeNs = Long.MAX_VALUE;
+    long gapStartNs = Long.MAX_VALUE;
+    for (GapNotice notice : pass.notices()) {
+      if (notice.atNs() > extent.cutNs()) {
+        noticeNs = Math.min(noticeNs, notice.atNs());
+        gapStartNs = notice.precedesEvents() ? Math.min(gapStartNs, notice.atNs()) : gapStartNs;
+      }
+    }
+    long settledNs = Math.min(safeNs, Math.min(noticeNs, gapStartNs - errorNs) - 1);
+    PassTimes times = new PassTimes(extent.cutNs(), untilNs, errorNs, settledNs);
+    if (boundNs > MOST_ERROR_NS || extent.afterNs() < 0 || settledNs < untilNs) {
+      times.markOdd(window, noticeNs, gapStartNs);
+    }
+    return times;
+  }
+
+  private static long beforeUnseenRivals(MatchWindow window, Pass.Extent extent, long stopNs) {
+    long untilNs = stopNs;
+    long afterNs = Math.max(extent.cutNs(), Times.plus(extent.horizonNs(), -window.mostLateNs));
+    for (int position = 0; position < window.size; position++) {
+      long timeNs = window.timesNs[position];
+      if (timeNs > afterNs && timeNs <= untilNs && window.latestNs(position) > extent.horizonNs()) {
+        untilNs = timeNs - 1;
+      }
+    }
+    return untilNs;
+  }
+
+  private void markOdd(MatchWindow window, long noticeNs, long gapStartNs) {
+    for (int position = 0; position < window.size; position++) {
+      long timeNs = window.timesNs[position];
+      long latestNs = window.latestNs(position);
+      window.isOdd[position] |=
+          timeNs < 0
+              || Math.max(latestNs - timeNs, timeNs - window.earliestNs(position)) > MOST_ERROR_NS
+              || (isDue(timeNs) && (timeNs >= noticeNs || latestNs >= gapStartNs));
+    }
+  }
+
+  boolean isDue(long timeNs) {
+    return timeNs > cutNs && timeNs <= untilNs;
+  }
+
+  /** An event and a deadline that are further apart than this do not race. */
+  long marginNs() {
+    return 2L * errorNs;
+  }
+
+  PassTimes endingAt(long earlierNs) {
+    return new PassTimes(cutNs, earlierNs, errorNs, settledNs);
+  }
+}

@@ -1,0 +1,144 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.order.BatchMatcher;
+import io.slicewatch.engine.order.Pass;
+import io.slicewatch.engine.order.PassFilter;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps away from an engine's rows, and from its reasoning about races and gaps, the steps in which
+ * nothing happens that could bear on a verdict.
+ *
+ * <p>Each binding of a rule is either in the {@linkplain RingStore rings} or in the engine, which
+ * alone raises verdicts. To the engine the rings are like another shard, whose bindings have no
+ * race and no doubt of their own. Verdicts do not depend on how bindings are shared among shards,
+ * and so not on which are here. A binding is handed over at its rule's cut, before any step that
+ * the engine must see, and the engine then gets all of its events in and around the pass.
+ *
+ * <p>The rings and the engine have one cut. So a pass is first only {@linkplain KeySteps planned},
+ * and is written once the engine has taken its part, which a race may stop short.
+ */
+public final class Sieve implements PassFilter {
+  /**
+   * Whether nodes and {@code check} use a sieve, which cuts their work for an event several-fold.
+   * It is off until it has been through the fault check. Turn it on, for any node at any start,
+   * with {@code -Dslicewatch.sieve=true}. See journal/sieve.md.
+   */
+  public static final boolean IS_ON = Boolean.getBoolean("slicewatch.sieve");
+
+  /** The working arrays are let go of after this many passes that used under a quarter. */
+  private static final int SMALL_PASSES = 256;
+
+  final Engine engine;
+  final RingStore rings;
+  final HandOvers handOvers;
+  final BatchMatcher matcher;
+  MatchWindow window;
+  PlannedRows planned;
+
+  /** How many rows one rule may hand over for one cause in one pass. */
+  int rowsPerPass = Integer.MAX_VALUE;
+
+  /** The rules that stayed at their cuts, since they had more than that. */
+  final BitSet busy = new BitSet();
+
+  /** By rule, how many matches the sieve has taken, and how many it has given the engine. */
+  long[] taken = {};
+
+  long[] forwarded = {};
+
+  private final List<@Nullable FamilyTerms> terms = new ArrayList<>();
+  private @Nullable Program program;
+  private int passes;
+  private int smallPasses;
+
+  /** Stands in front of an engine and its rings. */
+  public Sieve(Engine engine, RingStore rings) {
+    this.engine = engine;
+    this.rings = rings;
+    this.handOvers = new HandOvers(engine, rings);
+    this.matcher = new BatchMatcher(rings.families(), engine.range(), engine.sources());
+    this.window = new MatchWindow(engine.sources());
+    this.planned = new PlannedRows(rings);
+  }
+
+  /** From now on, a rule with more rows to hand over than this takes several passes to do so. */
+  public void limitPasses(int rows) {
+    rowsPerPass = rows;
+  }
+
+  /** Whether a rule stays at its cut while it hands rows over, so that more passes get further. */
+  public boolean isBusy(int rule) {
+    return busy.get(rule) && engine.cutNs(rule) != Engine.ABANDONED;
+  }
+
+  public boolean isBusy() {
+    return busy.stream().anyMatch(this::isBusy);
+  }
+
+  /** How many of a rule's events have been taken here, since the engine was made. */
+  public long taken(int rule) {
+    return rule < taken.length ? taken[rule] : 0;
+  }
+
+  /** How many more have been looked at here, and given to the engine. */
+  public long forwarded(int rule) {
+    return rule < forwarded.length ? forwarded[rule] : 0;
+  }
+
+  /** Returns the size of the working arrays. */
+  public long bytes() {
+    return window.bytes() + planned.bytes();
+  }
+
+  @Override
+  public long take(Pass pass, BitSet rules) {
+    if (!engine.program().equals(program)) {
+      program = engine.program();
+      terms.clear();
+      taken = Arrays.copyOf(taken, program.rules().size());
+      forwarded = Arrays.copyOf(forwarded, taken.length);
+    }
+    busy.andNot(rules);
+    long untilNs = new SievePass(this, pass, passes++).take(rules);
+    smallPasses = 4L * window.size < window.hashes.length ? smallPasses + 1 : 0;
+    window.clear();
+    if (smallPasses == SMALL_PASSES) {
+      window = new MatchWindow(engine.sources());
+      planned = new PlannedRows(rings);
+    }
+    rings.tidy();
+    return untilNs;
+  }
+
+  @Override
+  public TraceSink bypass(TraceSink sink, BitSet rules, long untilNs) {
+    busy.andNot(rules);
+    // Whether a crowd puts a rule in doubt depends on the deadlines that it may race with.
+    handOvers.due(rules, Times.plus(untilNs, Protocol.MAX_ERROR_NS));
+    return handOvers.before(sink);
+  }
+
+  FamilyTerms terms(RuleFamily family) {
+    while (terms.size() <= family.id) {
+      terms.add(null);
+    }
+    FamilyTerms known = terms.get(family.id);
+    if (known == null) {
+      known = new FamilyTerms(family, engine, rings);
+      terms.set(family.id, known);
+    }
+    return known;
+  }
+}

@@ -1,0 +1,345 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.order.Pass;
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One pass of a {@link Sieve}, for rules that have the same cut. */
+final class SievePass {
+  private record Parent(Entrance entrance, ByteBuffer keys) {}
+
+  private final Sieve sieve;
+  private final Engine engine;
+  private final RingStore rings;
+  private final MatchWindow window;
+  private final Pass pass;
+  private final Pass.Extent extent;
+  private final int number;
+
+  /** The rules whose events are sieved, those that get all of theirs, and those that have none. */
+  private final BitSet sieved = new BitSet();
+
+  private final BitSet whole = new BitSet();
+  private final BitSet dormant = new BitSet();
+  private final List<FamilyTerms> families = new ArrayList<>();
+
+  /** By time, the rules that the engine has taken there. */
+  private final Map<Long, BitSet> reached = new TreeMap<>();
+
+  /** The rules that the engine was given last and did not leave out, and how far it took them. */
+  private BitSet lastRules = new BitSet();
+
+  private long lastNs;
+
+  SievePass(Sieve sieve, Pass pass, int number) {
+    this.sieve = sieve;
+    this.engine = sieve.engine;
+    this.rings = sieve.rings;
+    this.window = sieve.window;
+    this.pass = pass;
+    this.extent = pass.extent();
+    this.number = number;
+    this.lastNs = extent.cutNs();
+  }
+
+  /** See {@link Sieve#take}. */
+  long take(BitSet rules) {
+    rules.stream().forEach(this::enrol);
+    if (!sieved.isEmpty()) {
+      pass.forEachBatch(sieve.matcher, window::add);
+    }
+    PassTimes times = PassTimes.of(pass, window, rings.worstErrorNs());
+    long untilNs = times.untilNs();
+    int grade = ErrorGrade.of(Math.max(window.mostEarlyNs, window.mostLateNs));
+    engine.races().noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
+    if (untilNs > extent.cutNs()) {
+      giveUnsieved(untilNs);
+      if (!sieved.isEmpty()) {
+        takeSieved(times);
+      }
+      reached.forEach(this::finish);
+      // What the lookahead remembers of why it stopped is true only of the last rules.
+      rules.and(lastNs == untilNs ? reached.getOrDefault(untilNs, lastRules) : lastRules);
+    }
+    families.forEach(FamilyTerms::endPass);
+    return lastNs;
+  }
+
+  private void enrol(int rule) {
+    RuleVersion version = engine.program().rule(rule);
+    if (version.untilNs() <= extent.cutNs() || version.fromNs() > extent.lastNs()) {
+      dormant.set(rule);
+      return;
+    }
+    RuleFamily family = rings.families().of(rule);
+    int member = family == null ? 0 : rings.families().member(rule);
+    if (family == null || changesInPass(version) || sieve.terms(family).wantsEveryEvent(member)) {
+      whole.set(rule);
+      return;
+    }
+    FamilyTerms terms = sieve.terms(family);
+    if (terms.active == 0) {
+      families.add(terms);
+    }
+    terms.activate(member);
+    sieved.set(rule);
+  }
+
+  /** Whether a version, or one of its routes, starts or stops among the events that are shown. */
+  private boolean changesInPass(RuleVersion version) {
+    boolean changes = isShown(version.fromNs()) || isShown(version.drainFromNs());
+    for (Route route : version.routes()) {
+      changes |= isShown(route.fromNs()) || isShown(route.untilNs());
+    }
+    return changes;
+  }
+
+  private boolean isShown(long timeNs) {
+    return timeNs > extent.afterNs() && timeNs <= extent.lastNs() && timeNs != Long.MAX_VALUE;
+  }
+
+  private void giveUnsieved(long untilNs) {
+    if (!dormant.isEmpty()) {
+      pass.fillWithLateEvents(dormant);
+      give(dormant, untilNs);
+    }
+    if (!whole.isEmpty()) {
+      sieve.handOvers.due(whole, untilNs);
+      sieve.handOvers.matching(pass.wholeBlock(whole), whole);
+      give(whole, untilNs);
+    }
+  }
+
+  private void give(BitSet rules, long untilNs) {
+    lastRules = (BitSet) rules.clone();
+    lastNs = pass.give(lastRules, untilNs);
+    if (lastNs > extent.cutNs() && !lastRules.isEmpty()) {
+      reached.computeIfAbsent(lastNs, _ -> new BitSet()).or(lastRules);
+    }
+  }
+
+  private void takeSieved(PassTimes times) {
+    families.forEach(terms -> handOverDue(terms, times));
+    PassTerms terms = new PassTerms(rings.families(), sieve::terms, times.untilNs());
+    IntList parents = new IntList();
+    window.link(terms.applying, terms.isWhole, parents);
+    handOverChildren(parents, terms);
+    terms.narrow();
+    families.forEach(FamilyTerms::refresh);
+    families.forEach(FamilyTerms::readCuts);
+    KeySteps steps = new KeySteps(rings, window, sieve.planned, terms, times, number);
+    steps.plan();
+    for (int i = 0; i < parents.size(); i++) {
+      int entrance = window.entrances[parents.get(i)];
+      steps.forwarded.add(parents.get(i), terms.families[entrance], terms.applying[entrance]);
+    }
+    if (window.mostLateNs > LateNews.OTHERS_ERROR_NS) {
+      noteOverhangs(terms, times);
+    }
+    Map<IntList, BitSet> groups = steps.forwarded.groups(sieved);
+    groups.forEach(
+        (heads, rules) -> {
+          fill(heads);
+          give(rules, times.untilNs());
+        });
+    BitSet behind = (BitSet) sieved.clone();
+    behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
+    if (behind.isEmpty()) {
+      sieve.planned.commit(window);
+    }
+    reached.forEach(
+        (timeNs, rules) -> {
+          if (!behind.isEmpty()) {
+            steps.takeAgain(rules, timeNs);
+          }
+          advance(rules, times.endingAt(timeNs), terms, groups);
+        });
+    sieve.planned.clear();
+    if (behind.isEmpty() && steps.returning.size() > 0) {
+      takeBack(steps, terms);
+    }
+  }
+
+  /** The engine gets the timers that do something, and all that may race with what is unseen. */
+  private void handOverDue(FamilyTerms terms, PassTimes times) {
+    long cutNs = times.cutNs();
+    long settledNs = Math.clamp(times.settledNs(), cutNs, times.untilNs());
+    for (long rest = terms.active; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      int rule = terms.rule(member);
+      if (!rings.holdsAny(rule)) {
+        continue;
+      }
+      int most = sieve.rowsPerPass;
+      boolean isDone =
+          rings.handOverDue(rule, cutNs, settledNs, state -> !terms.isSilent(member, state), most)
+              && (settledNs == times.untilNs()
+                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
+      if (!isDone) {
+        sitOut(terms, 1L << member);
+      }
+      terms.hasDue = terms.hasDue || (times.errorNs() > 0 && rings.hasDue(rule, cutNs, settledNs));
+    }
+  }
+
+  private void handOverChildren(IntList parents, PassTerms terms) {
+    Set<Parent> done = new HashSet<>();
+    for (int i = 0; i < parents.size(); i++) {
+      int position = parents.get(i);
+      int id = window.entrances[position];
+      Entrance entrance = terms.entrances[id];
+      FamilyTerms family = terms.families[id];
+      family.noteBusyParent(entrance.mask, (int) window.hashes[position]);
+      long members = terms.applying[id] & family.active;
+      byte[] key = window.batch(position).keyBytes(window.match(position));
+      int at = window.batch(position).keyAt(window.match(position));
+      int length = window.batch(position).keyLength(window.match(position));
+      if (members != 0
+          && window.timesNs[position] > extent.cutNs()
+          && done.add(new Parent(entrance, ByteBuffer.wrap(key, at, length)))
+          && !rings.handOverChildren(
+              entrance.family, members, entrance.mask, key, at, length, sieve.rowsPerPass)) {
+        sitOut(family, members);
+      }
+    }
+  }
+
+  private void sitOut(FamilyTerms terms, long members) {
+    terms.active &= ~members;
+    for (long rest = members; rest != 0; rest &= rest - 1) {
+      int rule = terms.rule(Long.numberOfTrailingZeros(rest));
+      sieved.clear(rule);
+      sieve.busy.set(rule);
+    }
+  }
+
+  /** Tells the reasoning about gaps of the steps that may have come long after their stamps. */
+  private void noteOverhangs(PassTerms terms, PassTimes times) {
+    long[] fromNs = new long[terms.entrances.length];
+    long[] untilNs = new long[fromNs.length];
+    Arrays.fill(fromNs, Long.MAX_VALUE);
+    for (int position = 0; position < window.size; position++) {
+      long timeNs = window.timesNs[position];
+      long latestNs = window.latestNs(position);
+      int id = window.entrances[position];
+      if (times.isDue(timeNs) && latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
+        if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
+          noteOverhang(terms, id, fromNs[id], untilNs[id]);
+          fromNs[id] = timeNs;
+          untilNs[id] = latestNs;
+        }
+        fromNs[id] = Math.min(fromNs[id], timeNs);
+        untilNs[id] = Math.max(untilNs[id], latestNs);
+      }
+    }
+    for (int id = 0; id < fromNs.length; id++) {
+      noteOverhang(terms, id, fromNs[id], untilNs[id]);
+    }
+  }
+
+  private void noteOverhang(PassTerms terms, int entrance, long fromNs, long untilNs) {
+    RuleFamily family = terms.entrances[entrance].family;
+    for (long rest = terms.applying[entrance]; rest != 0 && fromNs <= untilNs; rest &= rest - 1) {
+      RuleVersion rule = family.rule(Long.numberOfTrailingZeros(rest));
+      engine.gaps().mayBeLater(rule, fromNs, Times.plus(untilNs, -fromNs));
+    }
+  }
+
+  private int collect(IntList heads) {
+    int count = 0;
+    for (int i = 0; i < heads.size(); i++) {
+      count = window.collect(heads.get(i), count);
+    }
+    return count;
+  }
+
+  private void fill(IntList heads) {
+    int count = collect(heads);
+    window.sort(count);
+    EventBlock block = pass.emptyBlock(count);
+    for (int i = 0; i < count; i++) {
+      window.addTo(block, window.order[i]);
+    }
+  }
+
+  /** Moves the rings' cuts, and counts the matches that the engine has not. */
+  private void advance(
+      BitSet rules, PassTimes times, PassTerms terms, Map<IntList, BitSet> groups) {
+    int[] byEntrance = new int[terms.entrances.length];
+    for (int position = 0; position < window.size; position++) {
+      byEntrance[window.entrances[position]] += counts(position, times) ? 1 : 0;
+    }
+    long[] matches = new long[engine.program().rules().size()];
+    for (int id = 0; id < byEntrance.length; id++) {
+      for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
+        matches[terms.families[id].rule(Long.numberOfTrailingZeros(rest))] += byEntrance[id];
+      }
+    }
+    groups.forEach(
+        (heads, some) -> {
+          int count = collect(heads);
+          for (int rule : some.stream().filter(rules::get).toArray()) {
+            long bit = 1L << rings.families().member(rule);
+            long given = 0;
+            for (int i = 0; i < count; i++) {
+              int position = window.order[i];
+              boolean applies = (terms.applying[window.entrances[position]] & bit) != 0;
+              given += applies && counts(position, times) ? 1 : 0;
+            }
+            sieve.forwarded[rule] += given;
+            sieve.taken[rule] += matches[rule] - given;
+            rings.advanced(rule, times.untilNs(), matches[rule] - given);
+          }
+        });
+  }
+
+  private boolean counts(int position, PassTimes times) {
+    return times.isDue(window.timesNs[position])
+        && window.batch(position).counts(window.match(position));
+  }
+
+  /** Moves to the rings the instances of which the engine keeps nothing else. */
+  private void takeBack(KeySteps steps, PassTerms terms) {
+    families.forEach(FamilyTerms::refresh);
+    for (int i = 0; i < steps.returning.size(); i++) {
+      int head = steps.returning.get(i);
+      FamilyTerms family = terms.families[window.entrances[head]];
+      BatchMatches batch = window.batch(head);
+      int match = window.match(head);
+      for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
+        int member = Long.numberOfTrailingZeros(rest);
+        if (!engine.isInterrupted(family.rule(member)) && !family.keeps(member, batch, match)) {
+          rings.takeBack(
+              family.rule(member),
+              window.hashes[head],
+              batch.keyBytes(match),
+              batch.keyAt(match),
+              batch.keyLength(match));
+        }
+      }
+    }
+  }
+
+  private void finish(long timeNs, BitSet rules) {
+    rules.stream().filter(rule -> !sieved.get(rule)).forEach(r -> rings.advanced(r, timeNs, 0));
+    pass.reached(rules, timeNs);
+  }
+}
