@@ -86,7 +86,7 @@ public enum Traffic {
       }
       """;
 
-  private static final String WITHIN_TOLERANCE =
+  static final String WITHIN_TOLERANCE =
       """
       rule within_%1$d per hold {
         var held: int = 0
@@ -113,6 +113,14 @@ public enum Traffic {
         state paused { on capture0 or release0 -> done  on reopen0 -> open  after 1m -> done }
       }
       """;
+
+  /** Returns the first four rules, with plain names for their events. */
+  static String fourRules() {
+    return (DECLARATIONS + FOUR_RULES)
+        .replace("NUMBER", "int")
+        .replace("ACCOUNT", "account: key,")
+        .replace("#", "");
+  }
 
   int holdsASecond() {
     return switch (this) {

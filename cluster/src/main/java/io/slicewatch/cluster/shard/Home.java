@@ -120,6 +120,10 @@ final class Home implements VerdictSink {
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    if (Sieve.IS_ON) {
+      engine.useRings();
+      requireNonNull(engine.sieve()).limitPasses(ROWS_HANDED_OVER_IN_A_TURN);
+    }
     engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;

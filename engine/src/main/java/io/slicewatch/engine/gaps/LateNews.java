@@ -30,7 +30,7 @@ public record LateNews(
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.
    */
-  static final long OTHERS_ERROR_NS = 50_000_000;
+  public static final long OTHERS_ERROR_NS = 50_000_000;
 
   /** Returns a stretch as long as all the times at which it may come among other events. */
   static Stretch widened(Stretch stretch, long earlyNs, long lateNs) {

@@ -70,6 +70,9 @@ final class Batch {
   private LongConsumer growth = _ -> {};
   private long[] passing = SourceRefs.NONE_PASSING;
 
+  /** No event before this one is late. */
+  private int lateSearched;
+
   /** Where the last window ended, which is nearly always where the next one starts. */
   private int lastEnd;
 
@@ -133,6 +136,15 @@ final class Batch {
 
   private boolean hasOddBounds(int event) {
     return (flags.get(event) & ODD_BOUNDS) != 0;
+  }
+
+  boolean hasLateEvents() {
+    for (; lateSearched < count; lateSearched++) {
+      if ((flags.get(lateSearched) & EventBlock.LATE) != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Tally tally() {

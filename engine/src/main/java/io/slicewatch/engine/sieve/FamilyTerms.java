@@ -59,8 +59,6 @@ final class FamilyTerms {
   /** The members of which the engine holds anything. */
   private long held;
 
-  private long doubted;
-
   /** The parents that have an event in the pass, as the index of a mask above a hash. */
   private final Set<Long> busyParents = new HashSet<>();
 
@@ -98,22 +96,14 @@ final class FamilyTerms {
   void activate(int index) {
     Member member = member(index);
     Interest interest = engine.gaps().interestInUnkept(member.rule);
-    if (!interest.equals(member.interest) || (active >>> index & 1) == 0) {
-      family.watch(index, interest);
-    }
+    family.watch(index, interest);
     member.interest = interest;
     active |= 1L << index;
-  }
-
-  /** Whether a member's timer does nothing but end the instance, with nobody watching. */
-  boolean isSilent(int member, int state) {
-    return family.endsSilently(member, state) && !member(member).interest.inTimer(state);
   }
 
   /** Reads what the engine holds. Call it once everything that is known in advance is handed over. */
   void refresh() {
     held = 0;
-    doubted = 0;
     for (long rest = active; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
       member.hasEngineRows = rings.engineHasRows(member.rule);
@@ -121,7 +111,6 @@ final class FamilyTerms {
       member.doubted = engine.isInterrupted(member.rule) ? null : engine.gaps().kept(member.rule);
       boolean isHeld = member.hasEngineRows || member.raced != null || member.doubted != null;
       held |= isHeld ? Long.lowestOneBit(rest) : 0;
-      doubted |= member.doubted != null ? Long.lowestOneBit(rest) : 0;
     }
   }
 
@@ -172,25 +161,20 @@ final class FamilyTerms {
       Member member = member(Long.numberOfTrailingZeros(rest));
       boolean hasRow =
           member.hasEngineRows
-              && rings.engineHasRow(
-                  member.rule,
-                  hash,
-                  batch.keyBytes(match),
-                  batch.keyAt(match),
-                  batch.keyLength(match));
-      found |= hasRow || keeps(member, rest, batch, match) ? Long.lowestOneBit(rest) : 0;
+              && rings.engineHasRow(member.rule, hash, batch.keyBytes(match), batch.keyAt(match));
+      found |= hasRow || keeps(member, batch, match) ? Long.lowestOneBit(rest) : 0;
     }
     return found;
   }
 
   /** Whether the engine keeps more than a row about a match's binding. */
   boolean keeps(int member, BatchMatches batch, int match) {
-    return keeps(member(member), 1L << member, batch, match);
+    return keeps(member(member), batch, match);
   }
 
-  private boolean keeps(Member member, long bits, BatchMatches batch, int match) {
+  private boolean keeps(Member member, BatchMatches batch, int match) {
     boolean keeps = member.keeps(family.fullMask(), (int) batch.hashes[match]);
-    for (int i = 0; (doubted & bits & -bits) != 0 && i < parentMasks.length; i++) {
+    for (int i = 0; i < parentMasks.length; i++) {
       keeps |= member.keeps(parentMasks[i], batch.parentHash(match, i));
     }
     return keeps;

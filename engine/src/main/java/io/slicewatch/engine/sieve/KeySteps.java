@@ -60,7 +60,7 @@ final class KeySteps {
   }
 
   void plan() {
-    mayOpen = rings.reserve(window.headCount);
+    mayOpen = rings.hasRoom();
     for (int from = 0; from < window.headCount; from += CHUNK) {
       int to = Math.min(window.headCount, from + CHUNK);
       fetch(from, to);
@@ -307,7 +307,7 @@ final class KeySteps {
             deadlineNs > Times.plus(previousNs, times.marginNs())
                 && deadlineNs < nextNs - times.marginNs()
                 && deadlineNs <= times.settledNs()
-                && terms.isSilent(part.member(), part.state());
+                && terms.family.endsSilently(part.member(), part.state());
         ended |= isClear ? bit : 0;
         refused |= isClear ? 0 : bit;
       }

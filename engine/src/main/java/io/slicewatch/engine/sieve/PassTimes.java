@@ -1,5 +1,7 @@
 package io.slicewatch.engine.sieve;
 
+import static io.slicewatch.engine.rings.RingStore.MOST_ERROR_NS;
+
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -14,9 +16,6 @@ import io.slicewatch.engine.order.Pass;
  *     shown
  */
 record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
-  /** A worse time is the engine's, since the worst error in the rings holds every cut back. */
-  static final int MOST_ERROR_NS = 1 << 26;
-
   /** With this many matches, more input is surely about to come. */
   private static final int BUSY_MATCHES = 1024;
 

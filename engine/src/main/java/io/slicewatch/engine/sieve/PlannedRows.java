@@ -43,7 +43,7 @@ final class PlannedRows {
     int at = 0;
     for (int from = 0; from < count; from += KeySteps.CHUNK) {
       int to = Math.min(count, from + KeySteps.CHUNK);
-      rings.fetchForPut(hashes, places, from, to);
+      rings.fetch(hashes, from, to);
       for (int i = from; i < to; i++) {
         at = put(window, i, at);
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
@@ -12,7 +13,6 @@ import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
 
 /** One pass of a {@link Sieve}, for rules that have the same cut. */
 final class SievePass {
-  private record Parent(Entrance entrance, ByteBuffer keys) {}
+  private record Parent(Entrance entrance, Binding keys) {}
 
   private final Sieve sieve;
   private final Engine engine;
@@ -190,7 +190,7 @@ final class SievePass {
       }
       int most = sieve.rowsPerPass;
       boolean isDone =
-          rings.handOverDue(rule, cutNs, settledNs, state -> !terms.isSilent(member, state), most)
+          rings.handOverDue(rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
               && (settledNs == times.untilNs()
                   || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
       if (!isDone) {
@@ -214,7 +214,7 @@ final class SievePass {
       int length = window.batch(position).keyLength(window.match(position));
       if (members != 0
           && window.timesNs[position] > extent.cutNs()
-          && done.add(new Parent(entrance, ByteBuffer.wrap(key, at, length)))
+          && done.add(new Parent(entrance, window.batch(position).binding(window.match(position))))
           && !rings.handOverChildren(
               entrance.family, members, entrance.mask, key, at, length, sieve.rowsPerPass)) {
         sitOut(family, members);
