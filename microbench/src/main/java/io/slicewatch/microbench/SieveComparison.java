@@ -80,7 +80,7 @@ public final class SieveComparison {
         Sources sources = new Sources();
         Engine engine = Engine.create(program, range, sources, each -> verdicts.add(each.toJson()));
         if (hasSieve) {
-          engine.useRings();
+          engine.useSieve();
         }
         engines.add(engine);
         inboxes.add(new Inbox(program, sources, null));

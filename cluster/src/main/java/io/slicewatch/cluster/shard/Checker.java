@@ -12,6 +12,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
+import io.slicewatch.engine.order.PassFilter;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class Checker {
 
   /** With fewer rows than this, all their timers are one short turn. */
   private static final long FEW_ROWS = 10_000;
+
+  /** Rows that take more memory than this are not few, and counting them has a cost. */
+  private static final long FEW_ROWS_BYTES = 64 << 20;
 
   private static final long FAR_NS = TimeUnit.MINUTES.toNanos(10);
 
@@ -197,14 +202,14 @@ final class Checker {
   }
 
   private void work(Frontiers frontiers, boolean full, long startNs) {
-    boolean few = parts.rows() < FEW_ROWS;
+    boolean few = parts.bytes() < FEW_ROWS_BYTES && parts.rows() < FEW_ROWS;
     stormTurns.start();
     for (Engine engine : parts.engines()) {
       for (IntToLongFunction stopsNs :
           home.mishaps.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
         hasWorkLeft |=
             intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
-                && (parts.crowds(engine).isAnyInside() || engine.races().isBusy());
+                && (parts.crowds(engine).isAnyInside() || engine.isBusy());
       }
     }
     scouting.endIfOvertaken(parts);
@@ -316,7 +321,9 @@ final class Checker {
 
     @Override
     public void apply(EventBlock block, BitSet rules) {
-      sample.offer(engine.program(), block, rules);
+      if (engine.sieve() == null) {
+        sample.offer(engine.program(), block, rules);
+      }
       engine.apply(block, rules);
     }
 
@@ -328,6 +335,23 @@ final class Checker {
     @Override
     public void advance(BitSet rules, long timeNs) {
       engine.advance(rules, timeNs);
+      if (engine.sieve() == null) {
+        reached(rules, timeNs);
+      }
+    }
+
+    @Override
+    public @Nullable PassFilter filter() {
+      return engine.sieve();
+    }
+
+    @Override
+    public void passed(int events, IntFunction<EventBlock> alone, BitSet rules) {
+      sample.offer(engine.program(), events, alone, rules);
+    }
+
+    @Override
+    public void reached(BitSet rules, long timeNs) {
       if (parts.isWhole()) {
         BitSet arrived = (BitSet) rules.clone();
         arrived.andNot(engine.interrupted());

@@ -17,6 +17,7 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
 final class Home implements VerdictSink {
+  /** About 5 ms of work. */
+  private static final int HAND_OVERS_IN_A_TURN = 8192;
+
   final Context context;
   final NodeServices services;
   private final Skews skews = new Skews();
@@ -121,8 +125,7 @@ final class Home implements VerdictSink {
     Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
     if (Sieve.IS_ON) {
-      engine.useRings();
-      requireNonNull(engine.sieve()).limitPasses(ROWS_HANDED_OVER_IN_A_TURN);
+      engine.useSieve().limitPasses(HAND_OVERS_IN_A_TURN);
     }
     engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);

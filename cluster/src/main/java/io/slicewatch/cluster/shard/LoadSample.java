@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** A sample of a copy's recent steps, from which come its best cuts and its hot keys. */
@@ -45,6 +46,13 @@ final class LoadSample {
     int size = block.size();
     for (int event = sample.skip(size); event < size; event += 1 + sample.skip(size - event - 1)) {
       sample.add(sample(program, block, event, rules));
+    }
+  }
+
+  /** Does the same for events that are given one at a time, by index. */
+  void offer(Program program, int size, IntFunction<EventBlock> alone, BitSet rules) {
+    for (int event = sample.skip(size); event < size; event += 1 + sample.skip(size - event - 1)) {
+      sample.add(sample(program, alone.apply(event), 0, rules));
     }
   }
 

@@ -124,9 +124,9 @@ final class StormTurns {
         || home.services.programs().latest(home.map()).latest().rule(rule.name()).isEmpty();
   }
 
-  /** Whether a rule stays at its cut while its races are replayed, turn by turn. */
+  /** Whether a rule stays at its cut turn after turn, for races or for hand-overs. */
   boolean isInRaces(int rule) {
-    return parts.isWhole() && parts.whole().races().isBusy(rule);
+    return parts.isWhole() && parts.whole().isBusy(rule);
   }
 
   /** Whether a whole state can be saved now. If not, it can be once the present storms are over. */

@@ -32,7 +32,7 @@ final class GapsInRacesPropertyTest {
   }
 
   /** Each gap is the very instant at which its event truly happened. */
-  private static final class Damaged {
+  static final class Damaged {
     final RacedTrace trace;
     final List<TraceEvent> truth;
     final List<Stamped> logged = new ArrayList<>();
@@ -45,14 +45,19 @@ final class GapsInRacesPropertyTest {
     }
 
     Damaged(int seed, boolean hasLateEvents) {
+      this(new RacedTrace(seed), seed, hasLateEvents, 1);
+    }
+
+    /** Damages a trace, so many times more seldom than usual. */
+    Damaged(RacedTrace trace, int seed, boolean hasLateEvents, int rarity) {
       SplittableRandom random = new SplittableRandom(seed);
-      trace = new RacedTrace(seed);
+      this.trace = trace;
       truth = trace.someTruth(random);
       for (int i = 0; i < truth.size(); i++) {
         Stamped event = trace.stamped.get(i);
         long trueNs = truth.get(i).timeNs();
-        boolean isHit = random.nextInt(hasLateEvents ? 40 : 16) == 0;
-        if (hasLateEvents && random.nextInt(25) == 0) {
+        boolean isHit = random.nextInt(rarity * (hasLateEvents ? 40 : 16)) == 0;
+        if (hasLateEvents && random.nextInt(rarity * 25) == 0) {
           refuseAsLate(event, i, random);
         } else if (isHit && random.nextBoolean()) {
           Gap gap = new Gap(i + 1, "gone", List.of(event.event().type()), trueNs, Gap.Reason.DIED);

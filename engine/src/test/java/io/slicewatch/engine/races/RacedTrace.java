@@ -22,6 +22,9 @@ final class RacedTrace {
   /** The rules whose totals depend on which event failed. */
   static final List<String> ROUGH_TOTALS = List.of("limit", "window");
 
+  static final String COMMON_EVENTS =
+      "event x(a: key, b: key, n: int)\nevent y(a: key, b: key, n: int)\nevent z(a: key)\n";
+
   private static final int MS = 1_000_000;
 
   private static final List<String> COMMON_RULES =
@@ -103,12 +106,14 @@ final class RacedTrace {
   private final Map<String, Stamped> lastBySource = new TreeMap<>();
 
   RacedTrace(int seed) {
+    this(seed, 50, start -> seed % 3 == 0 ? commonRule(start) : start.writer.file(2));
+  }
+
+  RacedTrace(int seed, int events, Function<RandomCase, String> file) {
     this.seed = seed;
-    Function<RandomCase, String> file =
-        start -> seed % 3 == 0 ? commonRule(start) : start.writer.file(2);
     boolean isLifted = seed % 4 > 1;
     this.given =
-        isLifted ? new RandomCase(seed, 50, _ -> 250 * MS, file) : new RandomCase(seed, 50, file);
+        isLifted ? new RandomCase(seed, events, _ -> 250 * MS, file) : new RandomCase(seed, events, file);
     this.random = given.random;
     this.endNs = (isLifted ? stampWithLifts() : stampWithErrors()) + 40 * given.tickNs;
     stamped.sort(
@@ -177,11 +182,15 @@ final class RacedTrace {
 
   /** One of the shapes that the judge has short cuts for, which random rules seldom have. */
   private static String commonRule(RandomCase start) {
+    return COMMON_EVENTS + commonRuleAlone(start);
+  }
+
+  /** The same without {@link #COMMON_EVENTS}. */
+  static String commonRuleAlone(RandomCase start) {
     long waitMs = start.tickNs * start.random.nextInt(1, 20) / MS + start.random.nextInt(2);
-    return "event x(a: key, b: key, n: int)\nevent y(a: key, b: key, n: int)\nevent z(a: key)\n"
-        + COMMON_RULES
-            .get(start.random.nextInt(COMMON_RULES.size()))
-            .replace("WAIT", waitMs + "ms");
+    return COMMON_RULES
+        .get(start.random.nextInt(COMMON_RULES.size()))
+        .replace("WAIT", waitMs + "ms");
   }
 
   private void stamp(TraceEvent event, long trueNs, int mostErrorNs) {

@@ -18,6 +18,7 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
@@ -43,6 +44,9 @@ final class RacingShards {
   /** How many bindings the engines still kept something about at the end. */
   long keptBindings;
 
+  /** How many steps their sieves had taken by then. */
+  long sievedSteps;
+
   private int dropFlags = EventBlock.LOST;
   private final Program program;
   private final List<Stamped> events;
@@ -50,6 +54,8 @@ final class RacingShards {
   private final List<String> sources;
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
+  private boolean hasSieve = Sieve.IS_ON;
+  private IntPredicate waits = _ -> false;
   private boolean isInterrupted;
   private int stepsPerTurn = 1;
   private long stopPeriodNs;
@@ -101,6 +107,18 @@ final class RacingShards {
     isInterrupted = true;
     stepsPerTurn = steps;
     afterTurn = watcher;
+    return this;
+  }
+
+  /** Gives each engine a sieve, or none. */
+  RacingShards sieving(boolean isOn) {
+    hasSieve = isOn;
+    return this;
+  }
+
+  /** Has each rule wait at random, as for an overdue source, until the last entry. */
+  RacingShards lagging(RandomGenerator random) {
+    waits = _ -> random.nextInt(3) == 0;
     return this;
   }
 
@@ -220,6 +238,10 @@ final class RacingShards {
 
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
+    Sieve sieve = shard.engine.sieve();
+    for (int rule = 0; sieve != null && rule < program.rules().size(); rule++) {
+      sievedSteps += sieve.taken(rule);
+    }
     shard.engine.close();
   }
 
@@ -240,6 +262,9 @@ final class RacingShards {
       if (budget != null) {
         engine.limitMemory(budget, HeapColdStore::new);
       }
+      if (hasSieve) {
+        engine.useSieve().limitPasses(isInterrupted ? 1 : Integer.MAX_VALUE);
+      }
       this.inbox = new Inbox(program, table, null);
       inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);
@@ -259,17 +284,26 @@ final class RacingShards {
           inbox.add(0, next, batch);
         }
         long frontierNs = log.get(next++).frontierNs;
-        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs() || engine.races().isBusy(); ) {
+        BitSet waiting = new BitSet();
+        for (int rule = 0; next < log.size() && rule < program.rules().size(); rule++) {
+          waiting.set(rule, waits.test(rule));
+        }
+        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs() || isBusy(waiting); ) {
           cutsNs = cutsNs();
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           inbox.advance(
-              TraceSink.of(engine), rule -> stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
+              TraceSink.of(engine), rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
           engine.startTurn(Integer.MAX_VALUE, _ -> false);
           engine.interrupted().stream().forEach(engine::resume);
           inbox.release(engine::cutNs, Long.MAX_VALUE);
           afterTurn.accept(engine);
         }
       }
+    }
+
+    private boolean isBusy(BitSet waiting) {
+      return IntStream.range(0, program.rules().size())
+          .anyMatch(rule -> !waiting.get(rule) && engine.isBusy(rule));
     }
 
     private long stopNs(int rule, long frontierNs, long stepNs) {

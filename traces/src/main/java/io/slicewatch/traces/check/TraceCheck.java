@@ -8,6 +8,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.EventType;
@@ -236,6 +237,9 @@ public final class TraceCheck {
     double spanNs = Math.max(1, (double) trace.lastNs() - (double) trace.firstNs());
     try (Engine engine =
         Engine.create(program, sorted.ranges().get(range), sources, found -> report(found, sink))) {
+      if (Sieve.IS_ON) {
+        engine.useSieve();
+      }
       sorted.play(
           range,
           massLosses.playedTo(TraceSink.of(engine), program, sources),

@@ -1,0 +1,150 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random rules, races, gaps and edits give the same verdicts and digests with a sieve as without.
+ * Keys change over time and damage is rare, so that both the sieve and the engine have work.
+ */
+final class SieveIsInvisibleTest {
+  private static final int EVENTS = 150;
+  private static final int RULES = 4;
+
+  static IntStream seeds() {
+    return RandomCase.seeds(100);
+  }
+
+  private static final class Trial {
+    final RacedTrace trace;
+    final Damaged damaged;
+    final Program program;
+    final int entryEvents;
+
+    Trial(int seed) {
+      SplittableRandom random = new SplittableRandom(~seed);
+      trace = new RacedTrace(seed, EVENTS, start -> rules(start, seed % 3 != 0));
+      int eventsPerKey = 1 << random.nextInt(2, 9);
+      int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
+      for (int i = 0; i < trace.stamped.size(); i++) {
+        String suffix = "-" + (i + random.nextInt(eventsPerKey)) / eventsPerKey;
+        trace.stamped.set(i, varied(trace.stamped.get(i), suffix, errorShift));
+      }
+      damaged = new Damaged(trace, seed, random.nextBoolean(), 1 << random.nextInt(1, 7));
+      if (random.nextInt(6) == 0) {
+        damaged.withMovedEvents(seed);
+      }
+      program = random.nextInt(4) == 0 ? edited(random) : trace.given.program;
+      entryEvents = 1 << random.nextInt(6);
+    }
+
+    private static String rules(RandomCase start, boolean areCommon) {
+      StringBuilder text = new StringBuilder(RacedTrace.COMMON_EVENTS);
+      for (int i = 0; areCommon && i < RULES; i++) {
+        text.append(RacedTrace.commonRuleAlone(start).replace("rule ", "\nrule r" + i + "_"));
+      }
+      return areCommon ? text.toString() : start.writer.file(RULES);
+    }
+
+    private Stamped varied(Stamped stamped, String suffix, int errorShift) {
+      TraceEvent event = stamped.event();
+      Map<String, Object> fields = new HashMap<>(event.fields());
+      for (EventSchema.Field field : trace.given.rules.event(event.type()).fields()) {
+        if (field.type() == FieldType.KEY) {
+          fields.put(field.name(), fields.get(field.name()) + suffix);
+        }
+      }
+      return new Stamped(
+          TraceEvent.of(event.type(), event.source(), event.timeNs(), fields),
+          stamped.earlyNs() >> errorShift,
+          stamped.lateNs() >> errorShift,
+          stamped.after());
+    }
+
+    /** Changes limits in place, or replaces, adds and removes rules. */
+    private Program edited(SplittableRandom random) {
+      RandomCase given = trace.given;
+      String text =
+          random.nextBoolean()
+              ? given.text.replace("n > 1", "n > 2").replace("n > 9", "n > 7").replace("ms ", "0ms ")
+              : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
+      RuleSet edited = RuleSet.compile(text);
+      long atNs = trace.stamped.get(random.nextInt(EVENTS)).timeNs();
+      Set<String> seen = random.nextBoolean() ? edited.events().keySet() : Set.of();
+      return Program.of(
+          List.of(AppliedRules.always(given.rules), new AppliedRules(edited, atNs, seen)),
+          given.program.seed());
+    }
+
+    RacingShards shards(boolean hasSieve) {
+      return new RacingShards(
+              program, damaged.logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
+          .withGaps(damaged.dropped, damaged.gaps)
+          .sieving(hasSieve);
+    }
+
+    void assertSameVerdicts(UnaryOperator<RacingShards> run) {
+      assertThat(json(run.apply(shards(true))))
+          .as(trace.given.text)
+          .containsExactlyInAnyOrderElementsOf(json(run.apply(shards(false))));
+    }
+
+    private List<String> json(RacingShards shards) {
+      return trace.verdicts(shards).stream().map(Verdict::toJson).distinct().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void verdictsAreTheSame(int seed) {
+    new Trial(seed).assertSameVerdicts(seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreTheyWhileRulesLagAndShardsRestartAndSplit(int seed) {
+    Trial trial = new Trial(seed);
+    long stepNs = 3 * trial.trace.given.tickNs;
+    trial.assertSameVerdicts(
+        shards ->
+            shards.lagging(new SplittableRandom(seed)).shaken(new SplittableRandom(seed), stepNs));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twinsAgreeThoughOnlyOneHasASieve(int seed) {
+    Trial trial = new Trial(seed);
+    long periodNs = Math.max(4 * trial.trace.given.tickNs, 20_000_000);
+    Map<List<Long>, Long> sieved = trial.shards(true).digests(periodNs, entry -> entry % 7 == 0);
+    Map<List<Long>, Long> plain = trial.shards(false).digests(periodNs, _ -> false);
+    sieved.keySet().retainAll(plain.keySet());
+    assertThat(plain).as(trial.trace.given.text).containsAllEntriesOf(sieved);
+    assertThat(sieved).isNotEmpty();
+  }
+
+  @Test
+  void theSieveTakesManyOfThoseSteps() {
+    long steps =
+        IntStream.range(0, 20).mapToLong(seed -> new Trial(seed).shards(true).whole().sievedSteps).sum();
+    assertThat(steps).isGreaterThan(20L * EVENTS / 4);
+  }
+}
