@@ -72,6 +72,11 @@ public final class ByteWriter {
     return size - length;
   }
 
+  /** Takes back what was written or skipped after so many bytes. */
+  public void truncate(int length) {
+    size = length;
+  }
+
   public int size() {
     return size;
   }

@@ -1,5 +1,7 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.rings.RingStore;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rows.RowEngine;
@@ -32,6 +34,15 @@ public interface Engine extends Instances, AutoCloseable {
   static Engine create(Program program, PositionRange range, Sources sources, VerdictSink sink) {
     return new RowEngine(program, range, sources, sink, RowEngine.FAMILY_SIZE);
   }
+
+  /**
+   * Gives the engine rings, in which a sieve may keep some of its instances. Call it once, before
+   * the first row or restore. All that reads the engine sees those instances too, but for {@link
+   * #scanDue}. Events and timers do not reach them here.
+   */
+  RingStore useRings();
+
+  @Nullable RingStore rings();
 
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
   void apply(EventBlock block, BitSet rules);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * resizing reads no row.
  *
  * <p>The textbook table doubles, which leaves it about half full on average and stops the world.
- * This one is rebuilt at 75% full to be 60% full, one block for each change that follows. Hashes
+ * This one is rebuilt at 75% full to be 60% full, a block at a time as changes follow. Hashes
  * keep their order across blocks, so one cursor tells which of the two rows of blocks holds a hash.
  * Shrinking is the same walk.
  *
@@ -24,7 +24,13 @@ public final class HashIndex {
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
+  /** A large index is rebuilt more slowly, or a turn's changes would take many times as long. */
+  private static final int FEW_BLOCKS = 1024;
+
+  private static final int CHANGES_PER_BLOCK = 16;
+
   private final Slabs slabs;
+  private int changes;
   private IndexBlocks blocks;
 
   /** The blocks being filled by a rebuild. */
@@ -84,7 +90,7 @@ public final class HashIndex {
       relieveCrowdedBlock();
       add((int) (leftOut >>> 32), (int) leftOut);
     } else if (++size > maxQuietSize) {
-      resizeSomewhat();
+      resizeInStep();
     }
   }
 
@@ -113,7 +119,7 @@ public final class HashIndex {
   public void removeAt(long slot, int hash) {
     Buckets.remove(slot, hash);
     if (--size < minQuietSize) {
-      resizeSomewhat();
+      resizeInStep();
     }
   }
 
@@ -258,6 +264,12 @@ public final class HashIndex {
 
   private void finishResizing() {
     while (size < minQuietSize) {
+      resizeSomewhat();
+    }
+  }
+
+  private void resizeInStep() {
+    if (blocks.length < FEW_BLOCKS || ++changes % CHANGES_PER_BLOCK == 0) {
       resizeSomewhat();
     }
   }

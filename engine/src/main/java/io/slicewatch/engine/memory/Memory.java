@@ -18,6 +18,8 @@ public final class Memory {
   /** Whether {@link HugePages} may be used. */
   public static final boolean HAS_HUGE_PAGES = "Linux".equals(System.getProperty("os.name"));
 
+  public static final int LINE_BYTES = 64;
+
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final ValueLayout.OfLong LONG =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class Slabs implements AutoCloseable {
   public static final int BLOCK_BYTES = 4096;
 
+  /** The size of a <em>run</em>, which is some blocks that follow one another. */
+  public static final int RUN_BYTES = 16 * BLOCK_BYTES;
+
   static final int SLAB_SHIFT = 9;
+  private static final int RUN_BLOCKS = RUN_BYTES / BLOCK_BYTES;
   private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
   private static final int[] SMALL_SLAB_BLOCKS = {8, 32, 128};
 
@@ -34,6 +38,10 @@ public final class Slabs implements AutoCloseable {
   }
 
   private final BitSet used = new BitSet();
+
+  /** The runs that have been found in use, and have had no block freed since. */
+  private final BitSet busyRuns = new BitSet();
+
   private final long[] scratch = new long[BLOCK_BYTES / Long.BYTES];
   private long[] bases = new long[4];
   private @Nullable Slab[] slabs = new Slab[4];
@@ -66,7 +74,24 @@ public final class Slabs implements AutoCloseable {
     return index << SLAB_SHIFT;
   }
 
+  /** Returns the first block of the lowest free run. Its blocks are freed one by one. */
+  public int allocateRun() {
+    for (int run = busyRuns.nextClearBit(0); ; run = busyRuns.nextClearBit(run)) {
+      int first = run * RUN_BLOCKS;
+      int nextUsed = used.nextSetBit(first);
+      busyRuns.set(run);
+      if ((first & (SLAB_BLOCKS - 1)) + RUN_BLOCKS <= blocksOf(first >>> SLAB_SHIFT)
+          && (nextUsed < 0 || nextUsed >= first + RUN_BLOCKS)) {
+        slab(first >>> SLAB_SHIFT).usedBlocks += RUN_BLOCKS;
+        used.set(first, first + RUN_BLOCKS);
+        usedBlocks += RUN_BLOCKS;
+        return first;
+      }
+    }
+  }
+
   public void free(int block) {
+    busyRuns.clear(block / RUN_BLOCKS);
     slab(block >>> SLAB_SHIFT).usedBlocks--;
     used.clear(block);
     usedBlocks--;
@@ -79,13 +104,29 @@ public final class Slabs implements AutoCloseable {
 
   /** Moves a block's contents lower if it alone could keep a slab, and returns its number. */
   public int settle(int block) {
-    if (block >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT)) {
-      return block;
+    return isLow(block) ? block : move(block, allocate(), 1);
+  }
+
+  /** Does the same for a run, if there is a free one that is lower. */
+  public int settleRun(int first) {
+    return isLow(first) || busyRuns.nextClearBit(0) * RUN_BLOCKS > first
+        ? first
+        : move(first, allocateRun(), RUN_BLOCKS);
+  }
+
+  private boolean isLow(int block) {
+    return block >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT);
+  }
+
+  /** Keeps the lower of two places for some blocks, of which the first has the contents. */
+  private int move(int from, int to, int blocks) {
+    if (to < from) {
+      Memory.copy(address(from), address(to), blocks * BLOCK_BYTES);
     }
-    int lower = allocate();
-    Memory.copy(address(block), address(lower), BLOCK_BYTES);
-    free(block);
-    return lower;
+    for (int block = 0; block < blocks; block++) {
+      free(Math.max(from, to) + block);
+    }
+    return Math.min(from, to);
   }
 
   /**

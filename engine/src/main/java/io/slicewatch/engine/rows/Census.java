@@ -1,7 +1,12 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingReader;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.RuleStats;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -19,7 +24,7 @@ final class Census {
   private Census() {}
 
   /** Returns the figures of the rules that have started, by index. */
-  static List<RuleStats> stats(List<RuleRun> runs, RowStore store, long[] cutsNs) {
+  static List<RuleStats> stats(List<RuleRun> runs, RowStore store, Program program, long[] cutsNs) {
     long[][] byAge = new long[cutsNs.length][];
     runs.forEach(run -> byAge[run.index] = new long[AGES_NS.length + 1]);
     int stride = 1 + (int) (store.liveRows / ROWS_READ_FOR_AGES);
@@ -35,10 +40,30 @@ final class Census {
         }
       }
     }
-    return runs.stream()
-        .map(run -> stats(run, byAge[run.index], cutsNs[run.index]))
-        .sorted(Comparator.comparingInt(RuleStats::rule))
-        .toList();
+    @Nullable RuleStats[] byRule = new RuleStats[program.rules().size()];
+    runs.forEach(run -> byRule[run.index] = stats(run, byAge[run.index], cutsNs[run.index]));
+    for (int rule = 0; store.rings != null && rule < byRule.length; rule++) {
+      RingReader rings = store.rings.reader();
+      if (cutsNs[rule] < program.rule(rule).untilNs()
+          && (rings.matches(rule) > 0 || rings.hasInstances(rule))) {
+        byRule[rule] = withRings(byRule[rule], rings, program.rule(rule), cutsNs[rule]);
+      }
+    }
+    return Arrays.stream(byRule).filter(Objects::nonNull).toList();
+  }
+
+  private static RuleStats withRings(
+      @Nullable RuleStats ofRows, RingReader rings, RuleVersion rule, long nowNs) {
+    long matches = rings.matches(rule.index()) + (ofRows == null ? 0 : ofRows.matches());
+    long[] byState = ofRows == null ? new long[rule.stateCount()] : ofRows.byState();
+    long[] byAge = ofRows == null ? new long[AGES_NS.length + 1] : ofRows.byAge();
+    rings.count(
+        rule.index(),
+        (state, openedNs, instances) -> {
+          byState[state] += instances;
+          byAge[ageClass(openedNs, nowNs)] += instances;
+        });
+    return new RuleStats(rule.index(), matches, byState, byAge);
   }
 
   private static void sample(RowPage page, int rule, long[][] byAge, long[] cutsNs) {
@@ -63,8 +88,13 @@ final class Census {
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */
   static long[] sampleRows(RowStore store, int count) {
-    long stride = Math.max(1, store.liveRows / Math.max(1, count));
+    RingReader rings = store.rings == null ? null : store.rings.reader();
+    long rows = store.liveRows + (rings == null ? 0 : rings.count());
+    long stride = Math.max(1, rows / Math.max(1, count));
     LongStream.Builder flipped = LongStream.builder();
+    if (rings != null) {
+      rings.sample(stride, position -> flipped.add(position ^ Long.MIN_VALUE));
+    }
     BoundKeys keys = new BoundKeys();
     long rowsToSkip = stride / 2;
     for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + 1)) {

@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
  * DOUBTS = a piece of what the gap hooks keep by binding
  * ROWS   = { rule's index, rule's key, level, widths, { a row as in RowCodec, its keys }, 0 }
  * RACES  = a piece of what races keep by binding
- * END    = how many rows there were
+ * RINGS  = a piece of the rows in the rings, as in RingSnapshot
+ * END    = how many rows the ROWS had
  * </pre>
  */
 final class Chunks {
@@ -25,6 +26,7 @@ final class Chunks {
   static final int GAPS = 3;
   static final int DOUBTS = 4;
   static final int RACES = 5;
+  static final int RINGS = 6;
 
   static final int VERSION = 6;
 

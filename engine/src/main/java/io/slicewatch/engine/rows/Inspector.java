@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingInstance;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
@@ -23,17 +25,32 @@ import org.jspecify.annotations.Nullable;
  * Reads rows out as plain values. It changes nothing, and may be called in the middle of a step.
  */
 final class Inspector {
+  private final RowEngine engine;
   private final RowStore store;
   private final Sources sources;
   private final BoundKeys glimpsedKeys = new BoundKeys();
   private final Row glimpsedRow = new Row();
 
-  Inspector(RowStore store, Sources sources) {
+  Inspector(RowEngine engine, RowStore store) {
+    this.engine = engine;
     this.store = store;
-    this.sources = sources;
+    this.sources = engine.sources();
   }
 
-  @Nullable Instance find(RuleRun run, Binding binding) {
+  @Nullable Instance find(int rule, Binding binding) {
+    RingInstance inRings = findInRings(rule, binding);
+    if (inRings != null) {
+      return instance(inRings);
+    }
+    RuleRun run = engine.runIfStarted(rule);
+    return run == null ? null : find(run, binding);
+  }
+
+  private @Nullable RingInstance findInRings(int rule, Binding binding) {
+    return store.rings == null ? null : store.rings.reader().find(rule, binding);
+  }
+
+  private @Nullable Instance find(RuleRun run, Binding binding) {
     for (Table table : run.tables) {
       if (table.mask == binding.mask()) {
         int ref = findLive(table, keys(run, binding));
@@ -43,21 +60,38 @@ final class Inspector {
     return null;
   }
 
-  void glimpse(@Nullable RuleRun run, Binding binding, Glimpse into) {
+  void glimpse(int rule, Binding binding, Glimpse into) {
     into.state = Glimpse.ABSENT;
-    if (run == null) {
-      return;
+    RuleRun run = engine.runIfStarted(rule);
+    if (run != null) {
+      glimpse(run, binding, into);
     }
+    RingInstance inRings = into.state == Glimpse.ABSENT ? findInRings(rule, binding) : null;
+    if (inRings != null) {
+      RuleVersion version = engine.program().rule(rule);
+      RingBridge.toRow(inRings, version, glimpsedRow);
+      for (int i = 0; i < version.variables().count(); i++) {
+        into.frame.setNumber(i, inRings.variables.number(i));
+      }
+      show(glimpsedRow, ErrorGrade.EXACT, into);
+    }
+  }
+
+  private static void show(Row row, int storedGrade, Glimpse into) {
+    into.state = row.overflowed ? Glimpse.FROZEN : row.state;
+    into.deadlineNs = row.deadlineNs;
+    into.errorNs = ErrorGrade.errorNs(Cause.grade(row.enteredCause));
+    into.storedErrorNs = ErrorGrade.errorNs(storedGrade);
+  }
+
+  private void glimpse(RuleRun run, Binding binding, Glimpse into) {
     for (Table table : run.tables) {
       if (table.mask == binding.mask()) {
         glimpsedKeys.view(binding.keys(), 0, table.mask, run.program);
         int ref = findLive(table, glimpsedKeys);
         if (ref != RowStore.NONE) {
           read(table, ref, glimpsedRow, into.frame);
-          into.state = glimpsedRow.overflowed ? Glimpse.FROZEN : glimpsedRow.state;
-          into.deadlineNs = glimpsedRow.deadlineNs;
-          into.errorNs = ErrorGrade.errorNs(Cause.grade(glimpsedRow.enteredCause));
-          into.storedErrorNs = ErrorGrade.errorNs(table.layout.storedGrade(store.address(ref)));
+          show(glimpsedRow, table.layout.storedGrade(store.address(ref)), into);
         }
       }
     }
@@ -85,7 +119,17 @@ final class Inspector {
     return table;
   }
 
-  void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+  void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
+    RuleRun run = engine.runIfStarted(rule);
+    if (run != null) {
+      forEachContaining(run, binding, visitor);
+    }
+    if (store.rings != null) {
+      store.rings.reader().forEachContaining(rule, binding, each -> visitor.accept(instance(each)));
+    }
+  }
+
+  private void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
     Instance exact = find(run, binding);
     if (exact != null) {
       visitor.accept(exact);
@@ -113,6 +157,18 @@ final class Inspector {
   }
 
   void forEachDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
+    RuleRun run = engine.runIfStarted(rule);
+    if (run != null) {
+      forEachDue(run, afterNs, untilNs, states, visitor);
+    }
+    RingStore rings = store.rings;
+    if (rings != null) {
+      rings.reader().forEachDue(rule, afterNs, untilNs, states, each -> visitor.accept(instance(each)));
+    }
+  }
+
+  private void forEachDue(
       RuleRun run, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
     run.timers.forEachDue(
         untilNs,
@@ -137,11 +193,25 @@ final class Inspector {
 
   /** Copies a live row. */
   Instance instance(Table table, int ref) {
-    RuleVersion rule = table.run.rule;
     Row row = new Row();
     BoundKeys keys = new BoundKeys();
     Frame frame = store.scratchFrame();
     read(table, ref, row, frame).loadKeys(store.address(ref), keys);
+    return instance(table.run.rule, keys.toBinding(table.mask), row, frame, evidence(table, row));
+  }
+
+  private Instance instance(RingInstance inRings) {
+    RuleVersion rule = engine.program().rule(inRings.rule);
+    Row row = new Row();
+    BoundKeys keys = new BoundKeys();
+    RingBridge.toRow(inRings, rule, row);
+    keys.view(inRings.keyBytes, inRings.keyAt, rule.fullMask(), engine.program());
+    return instance(
+        rule, keys.toBinding(rule.fullMask()), row, inRings.variables, evidence(rule, 0, row));
+  }
+
+  private static Instance instance(
+      RuleVersion rule, Binding binding, Row row, Frame frame, List<Evidence> evidence) {
     long[] numbers = new long[rule.variables().count()];
     List<String> texts = new ArrayList<>(numbers.length);
     for (int i = 0; i < numbers.length; i++) {
@@ -152,13 +222,13 @@ final class Inspector {
     }
     return new Instance(
         rule,
-        keys.toBinding(table.mask),
+        binding,
         row.state,
         numbers,
         texts,
         row.deadlineNs,
         row.overflowed,
-        evidence(table, row),
+        evidence,
         story(row));
   }
 
@@ -190,14 +260,17 @@ final class Inspector {
 
   /** Returns the steps that a row remembers, oldest first, in a list that the caller may add to. */
   List<Evidence> evidence(Table table, Row row) {
-    RuleVersion rule = table.run.rule;
+    return evidence(table.run.rule, table.level, row);
+  }
+
+  private List<Evidence> evidence(RuleVersion rule, int level, Row row) {
     List<Evidence> evidence = new ArrayList<>(4);
     boolean openedIsListed =
         isOpening(row, row.enteredNs, row.enteredCause)
             || isOpening(row, row.changedNs, row.changedCause);
     if (row.openedNs != Row.NO_TIME && !openedIsListed) {
       // Only an instance of the first level is sure to have started fresh.
-      String from = table.level == 0 ? rule.stateName(0) : "";
+      String from = level == 0 ? rule.stateName(0) : "";
       evidence.add(event(rule, row.openedNs, row.openedCause, from, Cause.state(row.openedCause)));
     }
     if (row.enteredNs != Row.NO_TIME) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.rules.program.Timer;
 
@@ -98,6 +99,6 @@ final class Row {
   }
 
   static long digestFactor(int state, long deadlineNs) {
-    return 2 * deadlineNs + 1 + state * 0x9E37_79B9_7F4A_7C16L;
+    return DigestTerms.factor(state, deadlineNs);
   }
 }

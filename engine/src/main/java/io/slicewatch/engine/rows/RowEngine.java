@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -50,6 +51,7 @@ public final class RowEngine implements Engine {
   private final RowStore store = new RowStore();
   private final SpillSpace spillSpace = new SpillSpace(store.slabs, store.pages);
   private final Spiller spiller = new Spiller(store);
+  private final RingBridge bridge = new RingBridge(this, store, spiller);
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
@@ -75,7 +77,7 @@ public final class RowEngine implements Engine {
     this.range = range;
     this.sources = sources;
     this.familySize = familySize;
-    this.inspector = new Inspector(store, sources);
+    this.inspector = new Inspector(this, store);
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
@@ -91,6 +93,17 @@ public final class RowEngine implements Engine {
     this.timers = new Timers(store, stepper, spiller, interruptions);
     this.loop = new EventLoop(this, store, watchers, stepper, timers, interruptions);
     setProgram(program);
+  }
+
+  @Override
+  public RingStore useRings() {
+    store.rings = new RingStore(this, bridge);
+    return store.rings;
+  }
+
+  @Override
+  public @Nullable RingStore rings() {
+    return store.rings;
   }
 
   @Override
@@ -296,7 +309,7 @@ public final class RowEngine implements Engine {
     if (interruptions.has(rule) || (run != null && !forgetRows(run))) {
       throw new IllegalStateException("an interrupted rule cannot be abandoned");
     }
-    cutsNs[rule] = ABANDONED;
+    setCut(rule, ABANDONED);
     races.forget(rule);
     watchers.hooks.abandoned(rule, checkedNs);
     spiller.relieveInPause(BEGINNING);
@@ -323,6 +336,9 @@ public final class RowEngine implements Engine {
     growCuts(rules);
     watchers.reset(rules);
     loop.forgetPlans();
+    if (store.rings != null) {
+      store.rings.setProgram(next);
+    }
   }
 
   @Override
@@ -354,7 +370,7 @@ public final class RowEngine implements Engine {
       if (!isFirst && cutNs != cutsNs[rule]) {
         throw new IllegalArgumentException("snapshots with different cuts cannot be merged");
       }
-      cutsNs[rule] = cutNs;
+      setCut(rule, cutNs);
       if (version == Chunks.WITHOUT_RACES) {
         firstReleaseCutNs = Math.max(firstReleaseCutNs, cutNs);
       }
@@ -374,7 +390,7 @@ public final class RowEngine implements Engine {
     if (!started.isEmpty()) {
       throw new IllegalStateException("only an empty engine can be restored");
     }
-    return new SnapshotReader(this, spiller);
+    return new SnapshotReader(this, spiller, bridge);
   }
 
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
@@ -401,20 +417,23 @@ public final class RowEngine implements Engine {
 
   @Override
   public boolean holdsNothing(int rule) {
-    RuleRun run = runs[rule];
-    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule);
+    return (runs[rule] == null || runs[rule].digest() == 0)
+        && (store.rings == null || !store.rings.reader().hasInstances(rule))
+        && watchers.hooks.holdsNothing(rule);
   }
 
   @Override
   public long digest(int rule) {
     RuleRun run = runs[rule];
-    return (run == null ? 0 : run.digest()) + watchers.hooks.digest(rule);
+    long inRings = store.rings == null ? 0 : store.rings.reader().digest(rule);
+    return (run == null ? 0 : run.digest()) + inRings + watchers.hooks.digest(rule);
   }
 
   @Override
   public long rows() {
     long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
-    return store.liveRows - ended + guestInstances();
+    long inRings = store.rings == null ? 0 : store.rings.reader().count();
+    return store.liveRows - ended + guestInstances() + inRings;
   }
 
   /** Returns how many instances are kept in the rows of other rules. */
@@ -441,7 +460,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public List<RuleStats> stats() {
-    return Census.stats(started, store, cutsNs);
+    return Census.stats(started, store, program, cutsNs);
   }
 
   @Override
@@ -453,14 +472,13 @@ public final class RowEngine implements Engine {
   @Override
   public @Nullable Instance find(int rule, Binding binding) {
     requireOpen();
-    RuleRun run = runs[rule];
-    return run == null ? null : inspector.find(run, binding);
+    return inspector.find(rule, binding);
   }
 
   @Override
   public void glimpse(int rule, Binding binding, Glimpse into) {
     requireOpen();
-    inspector.glimpse(runs[rule], binding, into);
+    inspector.glimpse(rule, binding, into);
   }
 
   @Override
@@ -472,20 +490,14 @@ public final class RowEngine implements Engine {
   @Override
   public void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
     requireOpen();
-    RuleRun run = runs[rule];
-    if (run != null) {
-      inspector.forEachContaining(run, binding, visitor);
-    }
+    inspector.forEachContaining(rule, binding, visitor);
   }
 
   @Override
   public void forEachDue(
       int rule, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
     requireOpen();
-    RuleRun run = runs[rule];
-    if (run != null) {
-      inspector.forEachDue(run, afterNs, untilNs, states, visitor);
-    }
+    inspector.forEachDue(rule, afterNs, untilNs, states, visitor);
   }
 
   @Override
@@ -562,6 +574,18 @@ public final class RowEngine implements Engine {
       started.add(run);
     }
     return run;
+  }
+
+  @Nullable RuleRun runIfStarted(int rule) {
+    return runs[rule];
+  }
+
+  /** Sets a cut that the rings have too, with no sieve to tell them. */
+  private void setCut(int rule, long cutNs) {
+    cutsNs[rule] = cutNs;
+    if (store.rings != null && rule < runs.length) {
+      store.rings.advanced(rule, cutNs, 0);
+    }
   }
 
   private void growCuts(int rules) {

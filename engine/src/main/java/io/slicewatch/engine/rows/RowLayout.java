@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.ast.State;
@@ -44,7 +45,7 @@ final class RowLayout {
   private static final long ENDED = 1L << 63;
   private static final long OVERFLOWED = 1L << 62;
   private static final int ABSENT = -1;
-  private static final long MIX = 0xD6E8_FEB8_6659_FD93L;
+  private static final long MIX = DigestTerms.MIX;
 
   final int mask;
   final int keysOffset;
@@ -359,7 +360,7 @@ final class RowLayout {
   }
 
   static long weightOf(int keysHash, long variablesHash) {
-    return (2L * keysHash + 1) * (2 * variablesHash + 1);
+    return DigestTerms.weight(keysHash, variablesHash);
   }
 
   private long hashVariables(long row) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
@@ -29,6 +30,9 @@ final class RowStore implements AutoCloseable {
   final Pages pages = new Pages(slabs);
   final Prefetch prefetch = new Prefetch(pages);
   final Whereabouts whereabouts = new Whereabouts(pages);
+
+  /** The instances that the sieve steps, if there is a sieve. They share the slabs. */
+  @Nullable RingStore rings;
 
   /** The rules that keep instances in other rules' rows. */
   final List<Guest> guests = new ArrayList<>();
@@ -192,12 +196,17 @@ final class RowStore implements AutoCloseable {
     return pages.otherBytes()
         + (long) pageObjects * RowPage.HEAP_BYTES
         + kinBytes
+        + ringsHeapBytes()
         + doubtBytes.getAsLong();
   }
 
   /** Returns the part of that which is on the heap, and cannot go to disk. */
   long heapBytes() {
-    return pages.heapBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes;
+    return pages.heapBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes + ringsHeapBytes();
+  }
+
+  private long ringsHeapBytes() {
+    return rings == null ? 0 : rings.heapBytes();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
@@ -21,6 +22,7 @@ final class SnapshotReader implements Restore {
 
   private final RowEngine engine;
   private final Spiller spiller;
+  private final RingBridge bridge;
   private final List<PositionRange> ranges = new ArrayList<>();
   private ByteWriter gaps = new ByteWriter(0);
   private final Row row = new Row();
@@ -35,12 +37,15 @@ final class SnapshotReader implements Restore {
   /** Null between snapshots. */
   private @Nullable RowCodec codec;
 
+  private @Nullable RingRestore rings;
+
   private boolean overlapping;
   private boolean isOfOlderFormat;
   private int chunks;
   private long rows;
 
-  SnapshotReader(RowEngine engine, Spiller spiller) {
+  SnapshotReader(RowEngine engine, Spiller spiller, RingBridge bridge) {
+    this.bridge = bridge;
     this.engine = engine;
     this.spiller = spiller;
     Arrays.setAll(pendingKeys, _ -> new BoundKeys());
@@ -79,6 +84,8 @@ final class SnapshotReader implements Restore {
       while (in.hasMore()) {
         readRun(in, codec);
       }
+    } else if (kind == Chunks.RINGS && rings != null) {
+      rings.read(in);
     } else if (in.readVarint() == rows) {
       engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk));
       gaps = new ByteWriter(0);
@@ -128,6 +135,7 @@ final class SnapshotReader implements Restore {
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
+    rings = new RingRestore(engine, bridge, range, overlapping);
     isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;
   }
@@ -149,7 +157,7 @@ final class SnapshotReader implements Restore {
       in.skip(keys.view(in.array(), in.position(), table.mask, program) - in.position());
       rows++;
       if (table.overlaps(engine.range(), keys)
-          && !(mayRepeat && table.find(keys) != RowStore.NONE)) {
+          && !(mayRepeat && isKnown(table, keys))) {
         pendingRefs[pending++] = table.append(keys, row, frame);
         if (pending == BATCH_ROWS) {
           linkPending(table);
@@ -157,6 +165,10 @@ final class SnapshotReader implements Restore {
       }
     }
     linkPending(table);
+  }
+
+  private boolean isKnown(Table table, BoundKeys keys) {
+    return engine.find(table.run.index, keys.toBinding(table.mask)) != null;
   }
 
   private void linkPending(Table table) {

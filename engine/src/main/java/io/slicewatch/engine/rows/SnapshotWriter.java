@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.rings.RingSnapshot;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
@@ -63,6 +64,7 @@ final class SnapshotWriter implements Snapshot {
   private final byte[] gaps;
   private final SavedEntries doubts;
   private final SavedEntries races;
+  private final @Nullable RingSnapshot rings;
 
   private int gapsWritten;
   private int chunks;
@@ -78,6 +80,7 @@ final class SnapshotWriter implements Snapshot {
     this.doubts = engine.gaps().snapshotEntries(range);
     this.gaps = engine.saveDoubts();
     this.races = engine.races().snapshotEntries(range);
+    this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     Predicate<RowPage> isOutside = filter == null ? _ -> false : store.whereabouts.outside(filter);
     for (RuleRun run : runs) {
@@ -120,6 +123,9 @@ final class SnapshotWriter implements Snapshot {
       out.writeVarint(length);
       out.writeRaw(gaps, gapsWritten, length);
       gapsWritten += length;
+    } else if (chunks > 0 && parts.isEmpty() && rings != null && rings.hasMore()) {
+      Chunks.start(out, Chunks.RINGS, chunks);
+      rings.write(out, CHUNK_BYTES);
     } else if (chunks > 0 && parts.isEmpty()) {
       Chunks.start(out, Chunks.END, chunks);
       out.writeVarint(rows);
@@ -141,6 +147,9 @@ final class SnapshotWriter implements Snapshot {
       store.snapshots.remove(this);
       doubts.close();
       races.close();
+      if (rings != null) {
+        rings.close();
+      }
     }
     closed = true;
   }

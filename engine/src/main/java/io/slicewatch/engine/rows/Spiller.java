@@ -67,6 +67,11 @@ final class Spiller {
     spill(PAGES_IN_STEP, true);
   }
 
+  /** Does the same after the rings have given up many rows that they have no room for. */
+  void relieveInBulk() {
+    spill(PAGES_IN_PAUSE, true);
+  }
+
   /** Does the same after a piece of what races or gaps keep. */
   void relieveAfterEntries() {
     packRaces.run();

@@ -84,7 +84,7 @@ final class Table {
 
   /** Starts to keep instances in a host's rows, unless either table has some other part to play. */
   void joinIfFree(Table host, Sharing.Pair pair) {
-    if (asGuest == null && guests == null && host.asGuest == null) {
+    if (asGuest == null && guests == null && host.asGuest == null && store.rings == null) {
       host.guests = host.guests != null ? host.guests : new Guests(host);
       if (host.guests.all.length < Guests.MOST) {
         asGuest = host.guests.add(this, pair);

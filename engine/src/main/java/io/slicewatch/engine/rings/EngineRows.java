@@ -1,0 +1,21 @@
+package io.slicewatch.engine.rings;
+
+/** The engine's own rows, as the rings need them. Keys are those of a rule's whole binding. */
+public interface EngineRows {
+  boolean hasAny(int rule);
+
+  /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */
+  boolean has(int rule, int hash, byte[] key, int at);
+
+  /** Gives a row to an instance whose binding has none. */
+  void add(RingInstance instance);
+
+  /** Reads an instance, or returns false if there is none or it has overflowed. */
+  boolean read(int rule, byte[] key, int at, RingInstance into);
+
+  /** Removes an instance that has just been read. */
+  void remove(int rule, byte[] key, int at);
+
+  /** Sends rows to disk, idle or not, while they are over their share of the memory. */
+  void spill();
+}

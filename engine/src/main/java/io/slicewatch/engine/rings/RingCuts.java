@@ -1,0 +1,31 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.Engine;
+import java.util.Arrays;
+
+/** For each rule, the time up to which its instances in the rings have expired. */
+final class RingCuts {
+  /** The cut of a rule that has stopped. Even its instances that have no timer are gone. */
+  static final long STOPPED = Long.MAX_VALUE;
+
+  private long[] cutsNs = {};
+
+  long of(int rule) {
+    return rule < cutsNs.length ? cutsNs[rule] : Engine.BEGINNING;
+  }
+
+  /** A cut never goes back. */
+  void raise(int rule, long cutNs) {
+    if (rule >= cutsNs.length) {
+      int known = cutsNs.length;
+      cutsNs = Arrays.copyOf(cutsNs, 2 * rule + 1);
+      Arrays.fill(cutsNs, known, cutsNs.length, Engine.BEGINNING);
+    }
+    cutsNs[rule] = Math.max(cutsNs[rule], cutNs);
+  }
+
+  /** Returns the cut that goes with the engine's for a rule. */
+  static long following(Engine engine, int rule, long cutNs) {
+    return cutNs >= engine.program().rule(rule).untilNs() ? STOPPED : cutNs;
+  }
+}

@@ -1,0 +1,85 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.memory.Buckets;
+import io.slicewatch.engine.memory.HashIndex;
+import io.slicewatch.engine.memory.Memory;
+
+/**
+ * Brings into the cache the buckets and rows that some look-ups are about to need. It only reads,
+ * and may guess wrong.
+ *
+ * <p>The processor overlaps the cache misses of a loop that does nothing else, so this lists the
+ * addresses of one link of every look-up's chain, and then loads them all.
+ */
+final class RingFetcher {
+  static final int MOST = 256;
+
+  private final HashIndex index;
+  private final RingPages pages;
+  private final long[] buckets = new long[MOST + 1];
+  private final int[] hashes = new int[MOST + 1];
+  private final int[] refs = new int[MOST + 1];
+  private final long[] lines = new long[2 * MOST + 1];
+  private final long[] loaded = new long[2 * MOST + 1];
+  private int lookups;
+
+  RingFetcher(HashIndex index, RingPages pages) {
+    this.index = index;
+    this.pages = pages;
+  }
+
+  /** Fetches the buckets of some rows' hashes, and with {@code rows} the rows too. */
+  void fetch(long[] rowHashes, int from, int to, boolean rows) {
+    for (int start = from; start < to; start += MOST) {
+      lookups = Math.min(MOST, to - start);
+      for (int i = 0; i < lookups; i++) {
+        int hash = RingStore.indexHash(rowHashes[start + i]);
+        hashes[i] = hash;
+        buckets[i] = index.home(hash);
+      }
+      int found = probe(probe(0));
+      fetchRows(rows ? found : 0);
+    }
+  }
+
+  /** Reads the look-ups' buckets and lists their rows. Those that need their other one remain. */
+  private int probe(int start) {
+    int count = lookups;
+    load(buckets, count);
+    int end = start;
+    int again = 0;
+    for (int i = 0; i < count; i++) {
+      long bucket = buckets[i];
+      int hash = hashes[i];
+      int ref = Buckets.guess(bucket, loaded[i], hash);
+      int isFound = (ref | -ref) >>> 31;
+      refs[end] = ref;
+      end += isFound;
+      buckets[again] = Buckets.other(bucket, hash);
+      hashes[again] = hash;
+      again += Buckets.oneIfOtherIsNeeded(loaded[i], hash) & ~isFound;
+    }
+    lookups = again;
+    return end;
+  }
+
+  private void fetchRows(int count) {
+    int end = 0;
+    for (int i = 0; i < count; i++) {
+      RingPage page = pages.of(refs[i]);
+      long first = page.address(RingPages.numberOf(refs[i]));
+      long last = first + page.ring.rowBytes - 1;
+      lines[end++] = first & -Memory.LINE_BYTES;
+      lines[end] = last & -Memory.LINE_BYTES;
+      end += (int) (-((first ^ last) & -Memory.LINE_BYTES) >>> 63);
+    }
+    load(lines, end);
+  }
+
+  private void load(long[] from, int count) {
+    long[] into = loaded;
+    for (int i = 0; i < count; i++) {
+      into[i] = Memory.getLong(from[i]);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One rule's instances in one ring. One whose deadline is at or before the rule's cut has expired,
+ * though its row may stay for another rule, or until its page goes.
+ */
+final class RingPart {
+  /** Sees a row, and tells whether to go on. */
+  interface RowVisitor {
+    boolean visit(RingPage page, int number);
+  }
+
+  final RowRing ring;
+  final ShapePart part;
+  final int rule;
+
+  /** Its member's bit. */
+  final long bit;
+
+  /** It is -1 for a slot that the rule does not have. */
+  final int[] triggerBySlot = new int[RuleFamily.MOST_SLOTS];
+
+  private final RingCuts cuts;
+
+  /** The place of its timer's stamp among the ring's timed ones, or -1. */
+  private final int timed;
+
+  /** The hash of the variables is this, plus each of a row's numbers times its multiplier. */
+  private final long initialHash;
+
+  private final long[] multipliers;
+
+  /** No page before this one has a live instance. Null stands for the ring's first. */
+  private @Nullable RingPage firstPage;
+
+  RingPart(RowRing ring, ShapePart part, RingCuts cuts) {
+    RuleFamily family = ring.shape.family;
+    RuleVersion version = family.rule(part.member());
+    this.ring = ring;
+    this.part = part;
+    this.cuts = cuts;
+    this.rule = version.index();
+    this.bit = 1L << part.member();
+    this.timed = part.durationNs() > 0 ? Arrays.binarySearch(ring.timedStamps, part.entered()) : -1;
+    Arrays.setAll(triggerBySlot, slot -> family.trigger(slot, part.member()));
+    this.multipliers = new long[ring.shape.numbers];
+    long hash = 0;
+    long multiplier = 1;
+    for (int variable = part.numberByVariable().length - 1; variable >= 0; variable--) {
+      multiplier *= DigestTerms.MIX;
+      int number = part.numberByVariable()[variable];
+      if (number < 0) {
+        hash += multiplier * version.variables().initialNumber(variable);
+      } else {
+        multipliers[number] += multiplier;
+      }
+    }
+    this.initialHash = hash;
+  }
+
+  long cutNs() {
+    return cuts.of(rule);
+  }
+
+  boolean hasTimer() {
+    return timed >= 0;
+  }
+
+  long deadlineNs(long row) {
+    return timed < 0 ? Timer.NEVER : deadlineAfter(RowRing.timeNs(row, part.entered()));
+  }
+
+  private long deadlineAfter(long enteredNs) {
+    return Timer.fixedDeadlineNs(enteredNs, part.durationNs());
+  }
+
+  boolean isLive(long row) {
+    return deadlineNs(row) > cutNs();
+  }
+
+  boolean isSpent(RingPage page) {
+    return page.rows == 0 || lastDeadlineNs(page) <= cutNs();
+  }
+
+  private long firstDeadlineNs(RingPage page) {
+    return timed < 0 ? Timer.NEVER : deadlineAfter(page.leastNs(timed));
+  }
+
+  private long lastDeadlineNs(RingPage page) {
+    return timed < 0 ? Timer.NEVER : deadlineAfter(page.greatestNs(timed));
+  }
+
+  /** Returns the first page that may have a live instance. */
+  @Nullable RingPage firstPage() {
+    RingPage page = firstPage != null ? firstPage : ring.first;
+    while (page != null && page.next != null && isSpent(page)) {
+      page = page.next;
+    }
+    firstPage = page;
+    return page;
+  }
+
+  /** Call this when a page goes, or its rows move to the one before. */
+  void replaceFirstPage(RingPage old, @Nullable RingPage successor) {
+    firstPage = old.equals(firstPage) ? successor : firstPage;
+  }
+
+  /**
+   * Visits the rows whose instances are live and have a deadline in (afterNs, untilNs]. The visitor
+   * may end them. Returns false if it stopped the walk.
+   */
+  boolean forEachDue(long afterNs, long untilNs, RowVisitor visitor) {
+    long fromNs = Math.max(afterNs, cutNs());
+    for (RingPage page = firstPage(); page != null && mayBeDue(page, untilNs); page = page.next) {
+      if (page.rows > 0
+          && lastDeadlineNs(page) > fromNs
+          && firstDeadlineNs(page) <= untilNs
+          && !visitDue(page, fromNs, untilNs, visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayBeDue(RingPage from, long untilNs) {
+    return (timed < 0 ? Timer.NEVER : deadlineAfter(from.floorNs(timed))) <= untilNs;
+  }
+
+  private boolean visitDue(RingPage page, long afterNs, long untilNs, RowVisitor visitor) {
+    for (int number = 0; number < page.count; number++) {
+      long row = page.address(number);
+      if (!RowRing.hasEnded(row)) {
+        long deadlineNs = deadlineNs(row);
+        if (deadlineNs > afterNs && deadlineNs <= untilNs && !visitor.visit(page, number)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns how many of a page's instances are live. */
+  int count(RingPage page) {
+    if (isSpent(page)) {
+      return 0;
+    } else if (firstDeadlineNs(page) > cutNs()) {
+      return page.rows;
+    }
+    int count = 0;
+    for (int number = 0; number < page.count; number++) {
+      long row = page.address(number);
+      count += !RowRing.hasEnded(row) && isLive(row) ? 1 : 0;
+    }
+    return count;
+  }
+
+  long count() {
+    long count = 0;
+    for (RingPage page = firstPage(); page != null; page = page.next) {
+      count += count(page);
+    }
+    return count;
+  }
+
+  /** Returns what the live instances add to the rule's digest, given the hash of a row's keys. */
+  long digest(LongToIntFunction keysHash) {
+    long digest = 0;
+    for (RingPage page = firstPage(); page != null; page = page.next) {
+      if (isSpent(page)) {
+        continue;
+      } else if (timed < 0) {
+        digest += weights(page, 0) * DigestTerms.factor(part.state(), Timer.NEVER);
+      } else if (firstDeadlineNs(page) > cutNs() && lastDeadlineNs(page) != Timer.NEVER) {
+        digest += weights(page, 0) * DigestTerms.factor(part.state(), part.durationNs());
+        digest += weights(page, 1 + timed) * (DigestTerms.factor(0, 1) - DigestTerms.factor(0, 0));
+      } else {
+        digest += digestOfRows(page, keysHash);
+      }
+    }
+    return digest;
+  }
+
+  /** Sums the weights of a page's instances, each times 1 or a time. */
+  private long weights(RingPage page, int times) {
+    int at = times * (1 + multipliers.length);
+    long sum = (2 * initialHash + 1) * page.sums[at];
+    for (int number = 0; number < multipliers.length; number++) {
+      sum += 2 * multipliers[number] * page.sums[at + 1 + number];
+    }
+    return sum;
+  }
+
+  private long digestOfRows(RingPage page, LongToIntFunction keysHash) {
+    long digest = 0;
+    for (int number = 0; number < page.count; number++) {
+      long row = page.address(number);
+      if (!RowRing.hasEnded(row) && isLive(row)) {
+        long variablesHash = initialHash;
+        for (int i = 0; i < multipliers.length; i++) {
+          variablesHash += multipliers[i] * ring.number(row, i);
+        }
+        digest +=
+            DigestTerms.weight(keysHash.applyAsInt(row), variablesHash)
+                * DigestTerms.factor(part.state(), deadlineNs(row));
+      }
+    }
+    return digest;
+  }
+}

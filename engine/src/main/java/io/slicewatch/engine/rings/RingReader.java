@@ -1,0 +1,175 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the live instances in the rings, and changes none. An instance that it shows is good until
+ * its next call.
+ */
+public final class RingReader {
+  /** Hears of some instances that were opened at about one time. */
+  public interface Counter {
+    void add(int state, long openedNs, int instances);
+  }
+
+  private final RingStore store;
+  private final RingInstance instance = new RingInstance();
+  private final RowKey key = new RowKey();
+  private final RowImage image = new RowImage();
+
+  RingReader(RingStore store) {
+    this.store = store;
+  }
+
+  /** Returns the instance with exactly this binding, if it is here. */
+  public @Nullable RingInstance find(int rule, Binding binding) {
+    List<RingPart> parts = store.partsOf(rule);
+    if (parts.isEmpty() || binding.mask() != parts.getFirst().ring.fullMask) {
+      return null;
+    }
+    RuleFamily family = parts.getFirst().ring.shape.family;
+    byte[] keys = binding.keys();
+    long hash = RowKey.hash(store.program, keys, 0, binding.mask(), binding.mask()) ^ family.salt;
+    long place = store.find(hash, family, keys, 0, keys.length);
+    if (place == RingStore.NONE) {
+      return null;
+    }
+    RingPage page = store.pages.of((int) place);
+    long row = page.address(RingPages.numberOf((int) place));
+    for (RingPart part : page.ring.parts) {
+      if (part.rule == rule && part.isLive(row)) {
+        return read(part, row);
+      }
+    }
+    return null;
+  }
+
+  /** Visits the instances whose bindings contain one. */
+  public void forEachContaining(int rule, Binding binding, Consumer<RingInstance> visitor) {
+    RingInstance exact = find(rule, binding);
+    if (exact != null) {
+      visitor.accept(exact);
+    }
+    for (RingPart part : store.partsOf(rule)) {
+      RowRing ring = part.ring;
+      if (binding.mask() == ring.fullMask) {
+        return;
+      }
+      for (RingPage page : ChildSearch.pagesThatMayHave(store, ring, binding, -1)) {
+        for (int number = 0; number < page.count; number++) {
+          long row = page.address(number);
+          if (key.isChild(ring, row, binding) && part.isLive(row)) {
+            visitor.accept(read(part, row));
+          }
+        }
+      }
+    }
+  }
+
+  /** Visits the instances in some states with deadlines in (afterNs, untilNs]. */
+  public void forEachDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, Consumer<RingInstance> visitor) {
+    for (RingPart part : store.partsOf(rule)) {
+      if (part.hasTimer() && states.test(part.part.state())) {
+        part.forEachDue(
+            afterNs,
+            untilNs,
+            (page, number) -> {
+              visitor.accept(read(part, page.address(number)));
+              return true;
+            });
+      }
+    }
+  }
+
+  private RingInstance read(RingPart part, long row) {
+    RowRing ring = part.ring;
+    ring.read(row, image.words);
+    key.load(ring, row);
+    instance.read(
+        store.program.rule(part.rule), part.part, image.words, ring.shape.stamps, part.triggerBySlot);
+    instance.setKey(key.bytes, 0);
+    return instance;
+  }
+
+  /** Returns what a rule's instances here add to its digest. It reads only the expiring pages. */
+  public long digest(int rule) {
+    long digest = 0;
+    for (RingPart part : store.partsOf(rule)) {
+      digest +=
+          part.digest(row -> {
+            key.load(part.ring, row);
+            return (int) key.rowHash(part.ring, store.program);
+          });
+    }
+    return digest;
+  }
+
+  public boolean hasInstances(int rule) {
+    return store.hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns how many instances there are, of all rules. */
+  public long count() {
+    long count = 0;
+    for (RowRing ring : store.rings) {
+      for (RingPart part : ring.parts) {
+        count += part.count();
+      }
+    }
+    return count;
+  }
+
+  /** Counts a rule's instances exactly, in groups whose age is that of one row. */
+  public void count(int rule, Counter counter) {
+    for (RingPart part : store.partsOf(rule)) {
+      for (RingPage page = part.firstPage(); page != null; page = page.next) {
+        int count = part.count(page);
+        if (count > 0) {
+          long middle = page.address(page.count / 2);
+          counter.add(part.part.state(), RowRing.timeNs(middle, part.part.opened()), count);
+        }
+      }
+    }
+  }
+
+  /** Returns how many events have reached a rule here, and not the engine. */
+  public long matches(int rule) {
+    return store.matches(rule);
+  }
+
+  /** Gives the first positions of one instance in every so many, some of which may have expired. */
+  public void sample(long stride, LongConsumer positions) {
+    long toSkip = stride / 2;
+    for (RowRing ring : store.rings) {
+      for (RingPart part : ring.parts) {
+        for (RingPage page = part.firstPage(); page != null; page = page.next) {
+          int rows = part.isSpent(page) ? 0 : page.rows;
+          for (; toSkip < rows; toSkip += stride) {
+            positions.accept(position(part, page, (int) toSkip));
+          }
+          toSkip -= rows;
+        }
+      }
+    }
+  }
+
+  /** Returns the first position of the row that follows so many others that have not ended. */
+  private long position(RingPart part, RingPage page, int others) {
+    int number = 0;
+    for (int left = others; RowRing.hasEnded(page.address(number)) || left-- > 0; ) {
+      number++;
+    }
+    key.load(part.ring, page.address(number));
+    RuleVersion rule = store.program.rule(part.rule);
+    return key.positions(store.program, rule.layout(), rule.fullMask(), key.bytes, 0).first();
+  }
+}

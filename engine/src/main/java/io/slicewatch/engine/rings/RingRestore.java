@@ -1,0 +1,257 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Bytes;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RowShape;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what one {@link RingSnapshot} wrote into an engine that has the snapshot's cuts. Rows go to
+ * its rings where they can, and otherwise their instances become rows of the engine.
+ */
+public final class RingRestore {
+  /** One part of the rows that are being read. Its member means nothing here. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record SavedPart(RuleVersion rule, ShapePart part, int[] triggerBySlot, long cutNs) {}
+
+  /** Where the values of one word are in a piece. */
+  private record Column(long least, int width, int at) {
+    long get(byte[] bytes, int row) {
+      long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width * Byte.SIZE);
+      return least + (Bytes.getLong(bytes, at + row * width) & mask);
+    }
+  }
+
+  private final Engine engine;
+  private final Program program;
+  private final EngineRows engineRows;
+  private final @Nullable RingStore store;
+  private final PositionRange range;
+  private final boolean overlaps;
+  private final RingInstance instance = new RingInstance();
+  private final RowKey key = new RowKey();
+  private final RowImage image = new RowImage();
+  private final long[] hashes = new long[RingFetcher.MOST];
+  private final int[] keyStarts = new int[RingFetcher.MOST + 1];
+
+  /** By a slot of the rows that are being read, that of {@link #shape}. */
+  private final int[] slots = new int[RuleFamily.MOST_SLOTS];
+
+  private int[] sourceByNumber = {};
+  private List<SavedPart> parts = List.of();
+  private int stamps;
+  private Column[] columns = {};
+
+  /** The rings' own shape for those rows, if there is one. */
+  private @Nullable RowShape shape;
+
+  /**
+   * Starts on a snapshot.
+   *
+   * @param range that of the snapshot
+   * @param overlaps whether an earlier snapshot had some of that range
+   */
+  public RingRestore(Engine engine, EngineRows engineRows, PositionRange range, boolean overlaps) {
+    this.engine = engine;
+    this.program = engine.program();
+    this.engineRows = engineRows;
+    this.store = engine.rings();
+    this.range = range;
+    this.overlaps = overlaps;
+  }
+
+  /** Takes a piece. A word may be read past its end. */
+  public void read(ByteReader in) {
+    while (in.hasMore()) {
+      switch (in.readByte()) {
+        case RingSnapshot.SHAPE -> readShape(in);
+        case RingSnapshot.SOURCE -> readSource(in);
+        case RingSnapshot.ROWS -> readRows(in);
+        default -> throw new IllegalArgumentException("a snapshot has rows of an unknown kind");
+      }
+    }
+  }
+
+  private void readShape(ByteReader in) {
+    stamps = in.readCount();
+    columns = new Column[2 * stamps + in.readCount()];
+    parts = in.readAll(this::readPart);
+    shape = store == null ? null : ownShape(store);
+  }
+
+  private SavedPart readPart(ByteReader in) {
+    int index = in.readCount();
+    long ruleKey = in.readLong();
+    if (index >= program.rules().size() || program.rule(index).key() != ruleKey) {
+      throw new IllegalArgumentException("a snapshot has rows of a rule that the program lacks");
+    }
+    RuleVersion rule = program.rule(index);
+    long cutNs = RingCuts.following(engine, index, engine.cutNs(index));
+    int state = (int) in.readSigned();
+    int opened = (int) in.readSigned();
+    int openedState = (int) in.readSigned();
+    int entered = (int) in.readSigned();
+    ShapePart part =
+        new ShapePart(
+            store == null ? 0 : store.families().member(index),
+            state,
+            opened,
+            openedState,
+            entered,
+            (int) in.readSigned(),
+            (int) in.readSigned(),
+            entered < 0 || cutNs == RingCuts.STOPPED ? 0 : rule.timer(state).durationNs(),
+            readInts(in));
+    return new SavedPart(rule, part, readInts(in), cutNs);
+  }
+
+  private static int[] readInts(ByteReader in) {
+    int[] ints = new int[in.readCount()];
+    Arrays.setAll(ints, _ -> (int) in.readSigned());
+    return ints;
+  }
+
+  /** Returns null if the rules are not all of one family here, or that has too many shapes. */
+  private @Nullable RowShape ownShape(RingStore rings) {
+    RuleFamily family = rings.families().of(parts.getFirst().rule.index());
+    List<ShapePart> own = new ArrayList<>();
+    for (SavedPart each : parts) {
+      if (family == null
+          || !family.equals(rings.families().of(each.rule.index()))
+          || each.cutNs == RingCuts.STOPPED) {
+        return null;
+      }
+      own.add(each.part);
+      for (int slot = 0; slot < each.triggerBySlot.length; slot++) {
+        if (each.triggerBySlot[slot] >= 0) {
+          slots[slot] = family.slot(each.part.member(), each.triggerBySlot[slot]);
+        }
+      }
+    }
+    own.sort(Comparator.comparingInt(ShapePart::member));
+    return family == null ? null : rings.families().shape(family, stamps, columns.length - 2 * stamps, own.toArray(ShapePart[]::new));
+  }
+
+  private void readSource(ByteReader in) {
+    int number = in.readCount();
+    int length = in.readCount();
+    if (number >= sourceByNumber.length) {
+      sourceByNumber = Arrays.copyOf(sourceByNumber, number + number / 2 + 1);
+    }
+    sourceByNumber[number] =
+        engine.sources().intern(in.array(), in.skip(length), length, in.readLong());
+  }
+
+  private void readRows(ByteReader in) {
+    int count = in.readCount();
+    for (int word = 0; word < columns.length; word++) {
+      long least = in.readSigned();
+      int width = in.readByte();
+      columns[word] = new Column(least, width, in.skip(count * width));
+    }
+    byte[] bytes = in.array();
+    int mask = parts.getFirst().rule.fullMask();
+    RingStore rings = store != null && !engine.spillSpace().budget().isFull() ? store : null;
+    RowShape own = shape;
+    for (int first = 0; first < count; first += hashes.length) {
+      int some = Math.min(hashes.length, count - first);
+      for (int i = 0; i < some; i++) {
+        keyStarts[i] = in.skip(RowKey.length(bytes, in.position(), mask));
+        hashes[i] =
+            RowKey.hash(program, bytes, keyStarts[i], mask, mask)
+                ^ (own == null ? 0 : own.family.salt);
+      }
+      keyStarts[some] = in.position();
+      if (rings != null && own != null) {
+        rings.fetcher.fetch(hashes, 0, some, false);
+      }
+      for (int i = 0; i < some; i++) {
+        readRow(bytes, first + i, i, rings);
+      }
+      engineRows.spill();
+    }
+  }
+
+  /** Takes one row of the columns, whose keys have a place in {@link #keyStarts}. */
+  private void readRow(byte[] bytes, int row, int listed, @Nullable RingStore rings) {
+    int at = keyStarts[listed];
+    int length = keyStarts[listed + 1] - at;
+    boolean mayRepeat = overlaps;
+    if (!range.equals(engine.range())) {
+      RuleVersion rule = parts.getFirst().rule;
+      PositionRange positions = key.positions(program, rule.layout(), rule.fullMask(), bytes, at);
+      if (!engine.range().overlaps(positions)) {
+        return;
+      }
+      mayRepeat |= !range.contains(positions) && !range.contains(engine.range());
+    }
+    RowShape own = rings == null || mayRepeat ? null : shape;
+    readWords(bytes, row, own != null);
+    if (rings != null && own != null) {
+      image.shape = own;
+      // Another family of the engine that wrote this may have had a row with these keys.
+      if (rings.find(hashes[listed], own.family, bytes, at, length) == RingStore.NONE) {
+        rings.put(hashes[listed], RingStore.NONE, bytes, at, length, image);
+        return;
+      }
+      readWords(bytes, row, false);
+    }
+    for (SavedPart each : parts) {
+      if (image.deadlineNs(each.part) > each.cutNs
+          && !(mayRepeat && isKnown(each.rule, Arrays.copyOfRange(bytes, at, at + length)))) {
+        instance.read(each.rule, each.part, image.words, stamps, each.triggerBySlot);
+        instance.setKey(bytes, at);
+        addInstance(mayRepeat ? null : rings, length);
+      }
+    }
+  }
+
+  private void readWords(byte[] bytes, int row, boolean withOwnSlots) {
+    long[] words = image.words;
+    for (int word = 0; word < columns.length; word++) {
+      words[word] = columns[word].get(bytes, row);
+    }
+    for (int word = 1; word < 2 * stamps; word += 2) {
+      int origin = Integer.rotateRight((int) words[word], RingSnapshot.ORIGIN_ROTATION);
+      int source = RowImage.source(origin);
+      int slot = RowImage.slot(origin);
+      words[word] =
+          RowImage.origin(
+              source == RingInstance.TIMER ? source : sourceByNumber[source],
+              RowImage.grade(origin),
+              withOwnSlots ? slots[slot] : slot);
+    }
+  }
+
+  private boolean isKnown(RuleVersion rule, byte[] keys) {
+    return engine.find(rule.index(), new Binding(rule.fullMask(), keys)) != null;
+  }
+
+  /**
+   * Another snapshot's races or gaps may keep something about a binding that both have. So such an
+   * instance is given no rings, and goes to the engine.
+   */
+  private void addInstance(@Nullable RingStore rings, int length) {
+    RuleFamily family = rings == null ? null : rings.families().of(instance.rule);
+    if (rings != null && family != null) {
+      int mask = family.fullMask();
+      long hash = RowKey.hash(program, instance.keyBytes, instance.keyAt, mask, mask) ^ family.salt;
+      if (rings.add(instance, hash, instance.keyBytes, instance.keyAt, length)) {
+        return;
+      }
+    }
+    engineRows.add(instance);
+  }
+}

@@ -1,0 +1,221 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Bytes;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.Layout;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rings' rows as they were at one moment, while the sieve goes on. No page is copied for
+ * that: each is {@linkplain RingPage.Claim claimed} until its turn has come.
+ *
+ * <pre>
+ * piece  = { SHAPE shape | SOURCE number, name, incarnation | ROWS rows }
+ * shape  = stamps, numbers, and for each part: its rule's index and key, what a ShapePart has, and
+ *          the rule's trigger for each slot. It holds for the rows up to the next shape
+ * rows   = how many; a column for each word of a row; the keys of each
+ * column = the least value, a width, and each value less the least in so many bytes
+ * </pre>
+ *
+ * So it can be read with no knowledge of how rules were sorted into families. An origin is stored
+ * with its source on top. Some of the rows may have expired by their rules' cuts.
+ */
+public final class RingSnapshot implements AutoCloseable {
+  static final int SHAPE = 1;
+  static final int SOURCE = 2;
+  static final int ROWS = 3;
+
+  /** How far an origin is rotated to the left. */
+  static final int ORIGIN_ROTATION = 8;
+
+  /** A piece reads no more than this, however few of the rows are in the range. */
+  private static final int MOST_READ_BYTES = 16 * Slabs.RUN_BYTES;
+
+  private final RingStore store;
+  private final Sources sources;
+  private final @Nullable PositionRange filter;
+  private final Deque<RingPage.Claim> claims = new ArrayDeque<>();
+  private final BitSet named = new BitSet();
+  private final RowKey key = new RowKey();
+  private long[] rows = {};
+  private long[] values = {};
+  private @Nullable RowRing described;
+
+  /** Starts on the rows in a range, or with none on all. */
+  public RingSnapshot(RingStore store, @Nullable PositionRange filter) {
+    this.store = store;
+    this.sources = store.engine.sources();
+    this.filter = filter;
+    // A claimed row cannot change in place, and a claimed page cannot go.
+    Comparator<RowRing> busiestFirst = Comparator.comparingLong(RingSnapshot::longestTimerNs);
+    for (RowRing ring : store.rings.stream().sorted(busiestFirst).toList()) {
+      for (RingPage page = ring.first; page != null; page = page.next) {
+        if (!ring.isSpent(page)) {
+          claims.add(page.claim());
+        }
+      }
+    }
+  }
+
+  private static long longestTimerNs(RowRing ring) {
+    return Arrays.stream(ring.shape.parts).mapToLong(ShapePart::durationNs).max().orElseThrow();
+  }
+
+  public boolean hasMore() {
+    return !claims.isEmpty();
+  }
+
+  /** Writes the next piece, which ends once the writer has about so many bytes. */
+  public void write(ByteWriter out, int bytes) {
+    for (int read = 0; hasMore() && out.size() < bytes && read < MOST_READ_BYTES; ) {
+      RingPage.Claim claim = claims.removeFirst();
+      int count = list(claim);
+      if (count > 0) {
+        writeRows(out, claim.page.ring, count);
+      }
+      read += claim.page.bytes;
+      store.pages.release(claim);
+    }
+  }
+
+  /** Lists the addresses of the rows to write, and returns how many they are. */
+  private int list(RingPage.Claim claim) {
+    RingPage page = claim.page;
+    if (rows.length < page.capacity) {
+      rows = new long[page.capacity];
+      values = new long[page.capacity];
+    }
+    int count = 0;
+    for (int number = 0; number < claim.rows; number++) {
+      rows[count] = page.address(number);
+      count += claim.has(number) ? 1 : 0;
+    }
+    return filter == null ? count : keepInRange(page.ring, count, filter);
+  }
+
+  private int keepInRange(RowRing ring, int count, PositionRange range) {
+    Layout layout = ring.shape.family.rule(0).layout();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      key.load(ring, rows[i]);
+      rows[kept] = rows[i];
+      kept +=
+          range.overlaps(key.positions(store.program, layout, ring.fullMask, key.bytes, 0)) ? 1 : 0;
+    }
+    return kept;
+  }
+
+  private void writeRows(ByteWriter out, RowRing ring, int count) {
+    if (!ring.equals(described)) {
+      writeShape(out, ring);
+      described = ring;
+    }
+    for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
+      nameSources(out, stamp, count);
+    }
+    out.writeByte(ROWS);
+    out.writeVarint(count);
+    for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
+      for (int i = 0; i < count; i++) {
+        values[i] = RowRing.timeNs(rows[i], stamp);
+      }
+      writeColumn(out, count);
+      for (int i = 0; i < count; i++) {
+        int origin = RowRing.origin(rows[i], stamp);
+        values[i] = Integer.toUnsignedLong(Integer.rotateLeft(origin, ORIGIN_ROTATION));
+      }
+      writeColumn(out, count);
+    }
+    for (int number = 0; number < ring.shape.numbers; number++) {
+      for (int i = 0; i < count; i++) {
+        values[i] = ring.number(rows[i], number);
+      }
+      writeColumn(out, count);
+    }
+    writeKeys(out, ring, count);
+  }
+
+  private void writeShape(ByteWriter out, RowRing ring) {
+    out.writeByte(SHAPE);
+    out.writeVarint(ring.shape.stamps);
+    out.writeVarint(ring.shape.numbers);
+    out.writeVarint(ring.parts.length);
+    for (RingPart each : ring.parts) {
+      ShapePart part = each.part;
+      out.writeVarint(each.rule);
+      out.writeLong(store.program.rule(each.rule).key());
+      out.writeSigned(part.state());
+      out.writeSigned(part.opened());
+      out.writeSigned(part.openedState());
+      out.writeSigned(part.entered());
+      out.writeSigned(part.enteredFrom());
+      out.writeSigned(part.changed());
+      writeInts(out, part.numberByVariable());
+      writeInts(out, each.triggerBySlot);
+    }
+  }
+
+  private static void writeInts(ByteWriter out, int[] ints) {
+    out.writeVarint(ints.length);
+    Arrays.stream(ints).forEach(out::writeSigned);
+  }
+
+  private void nameSources(ByteWriter out, int stamp, int count) {
+    for (int i = 0; i < count; i++) {
+      int source = RowImage.source(RowRing.origin(rows[i], stamp));
+      if (!named.get(source) && source != RingInstance.TIMER) {
+        named.set(source);
+        out.writeByte(SOURCE);
+        out.writeVarint(source);
+        out.writeBytes(sources.nameUtf8(source));
+        out.writeLong(sources.incarnation(source));
+      }
+    }
+  }
+
+  private void writeColumn(ByteWriter out, int count) {
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      least = Math.min(least, values[i]);
+      greatest = Math.max(greatest, values[i]);
+    }
+    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest - least), Byte.SIZE);
+    out.writeSigned(least);
+    out.writeByte(width);
+    int at = out.skip(count * width + Long.BYTES);
+    byte[] bytes = out.array();
+    for (int i = 0; i < count; i++, at += width) {
+      Bytes.putLong(bytes, at, values[i] - least);
+    }
+    out.truncate(at);
+  }
+
+  private void writeKeys(ByteWriter out, RowRing ring, int count) {
+    int at = out.skip(count * ring.keyBytes);
+    byte[] bytes = out.array();
+    for (int i = 0; i < count; i++) {
+      Memory.read(rows[i] + ring.keyAt, bytes, at, ring.keyBytes);
+      at += RowKey.length(bytes, at, ring.fullMask);
+    }
+    out.truncate(at);
+  }
+
+  /** Gives up on the rest. The engine must be open. */
+  @Override
+  public void close() {
+    claims.forEach(store.pages::release);
+    claims.clear();
+  }
+}

@@ -1,0 +1,418 @@
+package io.slicewatch.engine.rings;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.memory.Buckets;
+import io.slicewatch.engine.memory.HashIndex;
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.paths.Families;
+import io.slicewatch.engine.paths.Moves;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RowShape;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One engine's rings, which are another way to store its instances: one row for a key and a whole
+ * family of rules, under one index for all families.
+ *
+ * <p>Rows of one shape are appended to one ring, so those of a page expire at about the same time
+ * and no timer need be kept. An instance whose deadline is at or before its rule's {@linkplain
+ * #cutNs cut here} has expired, unread. So whoever steps these rows must first {@linkplain
+ * #handOver hand over} each instance that the engine should step or fire. The engine reads the
+ * rings, and never changes them.
+ *
+ * <p>A <em>place</em> names a row. It is good until that row is put or handed over, or {@link
+ * #tidy} is called. A row's <em>hash</em> is its keys', {@linkplain Binding#combine combined}, xor
+ * its family's salt.
+ */
+public final class RingStore {
+  /** The place of no row. */
+  public static final long NONE = 0;
+
+  /** An instance with a step whose time may be further off than this stays in the engine. */
+  public static final int MOST_ERROR_NS = 1 << 26;
+
+  final Engine engine;
+  final EngineRows engineRows;
+  final RingPages pages;
+  final HashIndex index;
+  final RingFetcher fetcher;
+  final List<RowRing> rings = new ArrayList<>();
+  Program program;
+
+  /** How many rows have been appended. */
+  long appended;
+
+  private final Families families;
+  private final Moves moves;
+  private final RingCuts cuts = new RingCuts();
+  private final List<List<RingPart>> partsByRule = new ArrayList<>();
+  private final ChildSearch children = new ChildSearch(this);
+  private final RingTidier tidier = new RingTidier(this);
+  private final RingReader reader = new RingReader(this);
+  private final RingInstance instance = new RingInstance();
+  private final RowKey rowKey = new RowKey();
+  private final RowImage image = new RowImage();
+  private final long[] story = new long[6];
+  private @Nullable RowRing[] ringsByShape = {};
+  private long[] matchesByRule = {};
+  private int rowsLeft;
+
+  /** Use {@link Engine#useRings}. */
+  public RingStore(Engine engine, EngineRows engineRows) {
+    this.engine = engine;
+    this.engineRows = engineRows;
+    this.program = engine.program();
+    this.families = new Families(program);
+    this.moves = new Moves();
+    this.pages = new RingPages(engine.spillSpace().slabs);
+    this.index = new HashIndex(engine.spillSpace().slabs);
+    this.fetcher = new RingFetcher(index, pages);
+  }
+
+  public Families families() {
+    return families;
+  }
+
+  public Moves moves() {
+    return moves;
+  }
+
+  /** Returns the engine's view of the instances here. */
+  public RingReader reader() {
+    return reader;
+  }
+
+  /** Follows the engine to a new program. */
+  public void setProgram(Program next) {
+    program = next;
+    families.setProgram(next);
+  }
+
+  /**
+   * Whether there is memory for more rows here. If not, new instances belong in the engine, which
+   * can send them to disk.
+   */
+  public boolean hasRoom() {
+    return !engine.spillSpace().budget().isTight();
+  }
+
+  /** Overlaps the cache misses that finding and putting some rows would have. */
+  public void fetch(long[] hashes, int from, int to) {
+    fetcher.fetch(hashes, from, to, true);
+  }
+
+  /** Keys in one shard share the high bits of their hashes, and families differ only in those. */
+  static int indexHash(long hash) {
+    return (int) (hash ^ hash >>> Integer.SIZE);
+  }
+
+  /** Returns the place of a family's row for some keys. Its instances may have expired. */
+  public long find(long hash, RuleFamily family, byte[] key, int at, int length) {
+    int sought = indexHash(hash);
+    for (long slot = index.find(sought); slot != 0; slot = index.findNext(sought, slot)) {
+      int ref = Buckets.value(slot);
+      RingPage page = pages.of(ref);
+      RowRing ring = page.ring;
+      if (ring.shape.family.id == family.id
+          && length <= ring.keyBytes
+          && Memory.matches(page.address(RingPages.numberOf(ref)) + ring.keyAt, key, at, length)) {
+        return Integer.toUnsignedLong(ref);
+      }
+    }
+    return NONE;
+  }
+
+  public void read(long place, RowImage into) {
+    RingPage page = pages.of((int) place);
+    into.shape = page.ring.shape;
+    page.ring.read(page.address(RingPages.numberOf((int) place)), into.words);
+  }
+
+  /**
+   * Replaces the row at a place, or adds one, and returns its place. An empty shape removes it.
+   *
+   * @param place what {@link #find} gives for these keys
+   */
+  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
+    long weight = DigestTerms.weight((int) hash, 0);
+    int old = (int) place;
+    if (place != NONE) {
+      RingPage page = pages.of(old);
+      int number = RingPages.numberOf(old);
+      if (page.ring.shape.id == row.shape.id && page.overwrite(number, row.words, weight)) {
+        pages.noteGrades(page, row.words);
+        return place;
+      }
+      page.end(number, weight);
+      if (page.rows == 0) {
+        tidier.emptied(page);
+      }
+    }
+    if (row.shape.members == 0) {
+      if (place != NONE) {
+        index.remove(indexHash(hash), old);
+      }
+      return NONE;
+    }
+    RowRing ring = ring(row.shape, length);
+    RingPage last = ring.last;
+    RingPage page = last == null || last.isFull() ? pages.add(ring, null) : last;
+    int ref = append(page, weight, key, at, length, row.words);
+    if (place == NONE) {
+      index.add(indexHash(hash), ref);
+    } else {
+      index.replace(indexHash(hash), old, ref);
+    }
+    return Integer.toUnsignedLong(ref);
+  }
+
+  /** Adds a row to a page that has room, and returns its ref. */
+  int append(RingPage page, long weight, byte[] key, int at, int length, long[] words) {
+    RowRing ring = page.ring;
+    int number = page.append(words, weight);
+    Memory.write(page.address(number) + ring.keyAt, key, at, length);
+    for (int mask : ring.parentMasks) {
+      page.addParent(RowKey.hash(program, key, at, ring.fullMask, mask));
+    }
+    pages.noteGrades(page, words);
+    page.filledAt = pages.clock;
+    appended++;
+    return RingPages.ref(page, number);
+  }
+
+  private RowRing ring(RowShape shape, int keyLength) {
+    int keyBytes = RowRing.keyBytesFor(keyLength);
+    RowRing ring = shape.id < ringsByShape.length ? ringsByShape[shape.id] : null;
+    while (ring != null && ring.keyBytes != keyBytes) {
+      ring = ring.sibling;
+    }
+    return ring != null ? ring : addRing(shape, keyBytes);
+  }
+
+  private RowRing addRing(RowShape shape, int keyBytes) {
+    if (shape.id >= ringsByShape.length) {
+      ringsByShape = Arrays.copyOf(ringsByShape, 2 * shape.id + 1);
+    }
+    RowRing ring = new RowRing(shape, keyBytes, ringsByShape[shape.id], cuts);
+    ringsByShape[shape.id] = ring;
+    rings.add(ring);
+    for (RingPart part : ring.parts) {
+      while (partsByRule.size() <= part.rule) {
+        partsByRule.add(new ArrayList<>(0));
+      }
+      partsByRule.get(part.rule).add(part);
+    }
+    return ring;
+  }
+
+  List<RingPart> partsOf(int rule) {
+    return rule < partsByRule.size() ? partsByRule.get(rule) : List.of();
+  }
+
+  /**
+   * Takes some members' instances out of a row. The live ones become rows of the engine. Returns
+   * the place of the rest.
+   */
+  public long handOver(long hash, long place, long members) {
+    if (place == NONE) {
+      return NONE;
+    }
+    RingPage page = pages.of((int) place);
+    RowRing ring = page.ring;
+    if ((ring.shape.members & members) == 0) {
+      return place;
+    }
+    long row = page.address(RingPages.numberOf((int) place));
+    rowKey.load(ring, row);
+    read(place, image);
+    long gone = members;
+    for (RingPart part : ring.parts) {
+      if (!part.isLive(row)) {
+        gone |= part.bit;
+      } else if ((part.bit & members) != 0) {
+        instance.read(
+            program.rule(part.rule), part.part, image.words, ring.shape.stamps, part.triggerBySlot);
+        instance.setKey(rowKey.bytes, 0);
+        engineRows.add(instance);
+      }
+    }
+    moves.drop(image, gone & ring.shape.members);
+    return put(hash, place, rowKey.bytes, 0, rowKey.length, image);
+  }
+
+  /** Does the same for a row that was not found by its hash. */
+  void handOver(RingPage page, int number, long members) {
+    rowKey.load(page.ring, page.address(number));
+    long place = Integer.toUnsignedLong(RingPages.ref(page, number));
+    handOver(rowKey.rowHash(page.ring, program), place, members);
+  }
+
+  /**
+   * Hands over some members' instances that have a parent's keys.
+   *
+   * @return false if it stopped after about {@code mostRows}, and must be called again
+   */
+  public boolean handOverChildren(
+      RuleFamily family, long members, int mask, byte[] key, int at, int length, int mostRows) {
+    Binding parent = new Binding(mask, Arrays.copyOfRange(key, at, at + length));
+    return children.handOver(family, members, parent, mostRows);
+  }
+
+  /**
+   * Hands over a rule's instances in some states that have a deadline in (afterNs, untilNs].
+   *
+   * @return false if it stopped after {@code mostRows}, and must be called again
+   */
+  public boolean handOverDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
+    rowsLeft = mostRows;
+    for (RingPart part : partsOf(rule)) {
+      if (part.ring.rows > 0
+          && part.hasTimer()
+          && states.test(part.part.state())
+          && !part.forEachDue(
+              afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean handOverIfAllowed(RingPage page, int number, long members) {
+    if (rowsLeft-- <= 0) {
+      return false;
+    }
+    handOver(page, number, members);
+    return true;
+  }
+
+  /** Whether a rule has an instance here with a deadline in (afterNs, untilNs]. */
+  public boolean hasDue(int rule, long afterNs, long untilNs) {
+    for (RingPart part : partsOf(rule)) {
+      if (part.ring.rows > 0 && !part.forEachDue(afterNs, untilNs, (_, _) -> false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No step that a row here remembers has a time that may be further off than this. */
+  public int worstErrorNs() {
+    return ErrorGrade.errorNs(pages.worstGrade());
+  }
+
+  /** Whether a rule may have an instance here. Those that have just expired count. */
+  public boolean holdsAny(int rule) {
+    for (RingPart part : partsOf(rule)) {
+      if (part.ring.rows > 0) {
+        return cutNs(rule) != RingCuts.STOPPED;
+      }
+    }
+    return false;
+  }
+
+  public boolean engineHasRows(int rule) {
+    return engineRows.hasAny(rule);
+  }
+
+  /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
+  public boolean engineHasRow(int rule, int hash, byte[] key, int at) {
+    return engineRows.has(rule, hash, key, at);
+  }
+
+  /**
+   * Moves an instance from the engine to the rings, if there is one and it fits a shape. The
+   * reasoning about races and gaps must keep nothing about its binding. This ends the place of the
+   * keys' row.
+   */
+  public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
+    boolean isTaken =
+        engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
+    if (isTaken) {
+      engineRows.remove(rule, key, at);
+    }
+    return isTaken;
+  }
+
+  /** Adds an instance to its keys' row, unless it fits no shape. */
+  boolean add(RingInstance added, long hash, byte[] key, int at, int length) {
+    RuleFamily family = requireNonNull(families.of(added.rule));
+    int member = families.member(added.rule);
+    if (!(tell(added.opened, 0, family, member)
+        && tell(added.entered, 2, family, member)
+        && tell(added.changed, 4, family, member))) {
+      return false;
+    }
+    long place = find(hash, family, key, at, length);
+    image.shape = family.empty;
+    if (place != NONE) {
+      RingPage page = pages.of((int) place);
+      long row = page.address(RingPages.numberOf((int) place));
+      read(place, image);
+      moves.drop(image, image.shape.members & ~page.ring.liveMembers(row, -1L));
+    }
+    if (!moves.add(
+        image, member, added.state, added.openedState, added.enteredFrom, story, added.variables)) {
+      return false;
+    }
+    put(hash, place, key, at, length, image);
+    return true;
+  }
+
+  /** Puts a step in {@link #story}, and tells whether a row may have it. */
+  private boolean tell(RingInstance.Stamp stamp, int at, RuleFamily family, int member) {
+    story[at] = stamp.timeNs;
+    if (stamp.timeNs == Instance.Story.NO_TIME) {
+      return true;
+    }
+    story[at + 1] = RowImage.origin(stamp.source, stamp.grade, family.slot(member, stamp.trigger));
+    return stamp.timeNs >= 0 && ErrorGrade.errorNs(stamp.grade) <= MOST_ERROR_NS;
+  }
+
+  /**
+   * Moves a rule's cut here, so that its instances with deadlines up to that expire.
+   *
+   * @param matches how many events have reached the rule here, and not the engine, since last time
+   */
+  public void advanced(int rule, long cutNs, long matches) {
+    cuts.raise(rule, RingCuts.following(engine, rule, cutNs));
+    if (rule >= matchesByRule.length) {
+      matchesByRule = Arrays.copyOf(matchesByRule, 2 * rule + 1);
+    }
+    matchesByRule[rule] += matches;
+  }
+
+  /** It is {@code Long.MAX_VALUE} once the rule has been removed or abandoned. */
+  public long cutNs(int rule) {
+    return cuts.of(rule);
+  }
+
+  long matches(int rule) {
+    return rule < matchesByRule.length ? matchesByRule[rule] : 0;
+  }
+
+  /**
+   * Gives memory back, with work in proportion to the rows that have been added since last time. If
+   * memory is full, it hands over the oldest rows.
+   */
+  public void tidy() {
+    tidier.tidy();
+  }
+
+  /** Returns what is held on the heap. Rows and index are in the engine's slabs. */
+  public long heapBytes() {
+    return pages.heapBytes();
+  }
+}

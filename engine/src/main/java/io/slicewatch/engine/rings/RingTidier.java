@@ -1,0 +1,189 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.paths.RowImage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the rings' memory back, a little at a time. Nothing that it does changes an instance.
+ *
+ * <p>Most pages go whole, as their rows end or expire together. A hand goes round the others, and
+ * pours a sparse one into the page before it, which keeps the ring in order of time.
+ */
+final class RingTidier {
+  /** A call may always deal with this many rows, which takes about a millisecond. */
+  private static final int LEAST_ROWS = 32_768;
+
+  /** Handing a row over costs as much as expiring so many. */
+  private static final int HAND_OVER_COST = 8;
+
+  private static final int LEAST_VISITS = 16;
+  private static final int VISITS_PER_NEW_PAGE = 8;
+
+  /** A page that is still losing rows is left alone until it has only this part of them. */
+  private static final int NEARLY_EMPTY = 16;
+
+  private final RingStore store;
+  private final Deque<RingPage> emptied = new ArrayDeque<>();
+  private final RowKey key = new RowKey();
+  private final RowImage image = new RowImage();
+  private final long[] hashes = new long[RingFetcher.MOST];
+  private final int[] numbers = new int[RingFetcher.MOST];
+  private long appendedBefore;
+  private long serialsBefore;
+  private long rowsLeft;
+  private int hand;
+
+  /** Sees a row whose index entry is in the cache. */
+  private interface RowAction {
+    void accept(int number, long hash);
+  }
+
+  RingTidier(RingStore store) {
+    this.store = store;
+  }
+
+  /** Notes that a page's last row has ended. */
+  void emptied(RingPage page) {
+    if (page.next != null) {
+      emptied.add(page);
+    }
+  }
+
+  void tidy() {
+    long added = store.appended - appendedBefore;
+    long newPages = store.pages.serials() - serialsBefore;
+    rowsLeft = LEAST_ROWS + 2 * added;
+    for (RowRing ring : store.rings) {
+      for (RingPage page; rowsLeft > 0 && (page = ring.first) != null && isDone(page); ) {
+        drop(page);
+      }
+    }
+    long visits = Math.min(store.pages.count(), LEAST_VISITS + VISITS_PER_NEW_PAGE * newPages);
+    for (RingPage page; visits-- > 0 && rowsLeft > 0 && (page = store.pages.after(hand)) != null; ) {
+      hand = page.id;
+      visit(page);
+    }
+    rowsLeft = LEAST_ROWS + 2 * HAND_OVER_COST * added;
+    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = oldestPage()) != null; ) {
+      evict(page);
+    }
+    for (RingPage page; (page = emptied.poll()) != null; ) {
+      if (!page.isDropped && page.rows == 0) {
+        drop(page);
+      }
+    }
+    store.index.tidy();
+    appendedBefore = store.appended;
+    serialsBefore = store.pages.serials();
+  }
+
+  /** A ring's last page is about to get more rows, unless the hand finds it idle. */
+  private static boolean isDone(RingPage page) {
+    return page.next != null && page.ring.isSpent(page);
+  }
+
+  private void visit(RingPage page) {
+    boolean isIdle = page.rows == page.rowsLastSeen;
+    page.rowsLastSeen = page.rows;
+    RingPage before = page.previous;
+    RingPage after = page.next;
+    if (page.ring.isSpent(page) && (isIdle || after != null)) {
+      drop(page);
+    } else if (after != null
+        && !page.isClaimed()
+        && page.rows <= page.capacity / (isIdle ? 2 : NEARLY_EMPTY)
+        && ((before != null && !before.isFull()) || after.rows <= after.capacity / 2)) {
+      pour(page);
+    } else {
+      store.pages.settle(page);
+    }
+  }
+
+  private void drop(RingPage page) {
+    forEachRow(
+        page,
+        (number, hash) -> store.index.remove(RingStore.indexHash(hash), RingPages.ref(page, number)));
+    store.pages.drop(page);
+  }
+
+  /** Moves a page's rows to the one before it, or to a new one in its place. */
+  private void pour(RingPage page) {
+    RowRing ring = page.ring;
+    forEachRow(
+        page,
+        (number, hash) -> {
+          RingPage target = page.previous;
+          target = target == null || target.isFull() ? store.pages.add(ring, page) : target;
+          for (RingPart part : ring.parts) {
+            part.replaceFirstPage(page, target);
+          }
+          long row = page.address(number);
+          ring.read(row, image.words);
+          key.load(ring, row);
+          long weight = DigestTerms.weight((int) hash, 0);
+          int ref = store.append(target, weight, key.bytes, 0, key.length, image.words);
+          store.index.replace(RingStore.indexHash(hash), RingPages.ref(page, number), ref);
+        });
+    store.pages.drop(page);
+  }
+
+  private boolean isMemoryFull() {
+    return store.engine.spillSpace().budget().isFull();
+  }
+
+  /** A rule that is interrupted has events to come that its rows here have already had. */
+  private @Nullable RingPage oldestPage() {
+    RingPage oldest = null;
+    for (RowRing ring : store.rings) {
+      RingPage page = ring.first;
+      if (page != null && (oldest == null || page.serial < oldest.serial) && !isInterrupted(ring)) {
+        oldest = page;
+      }
+    }
+    return oldest;
+  }
+
+  private boolean isInterrupted(RowRing ring) {
+    for (RingPart part : ring.parts) {
+      if (store.engine.isInterrupted(part.rule)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Only the engine's rows can go to disk. */
+  private void evict(RingPage page) {
+    rowsLeft -= (long) (HAND_OVER_COST - 1) * page.rows;
+    forEachRow(
+        page,
+        (number, hash) ->
+            store.handOver(hash, Integer.toUnsignedLong(RingPages.ref(page, number)), -1L));
+    store.pages.drop(page);
+    store.engineRows.spill();
+  }
+
+  private void forEachRow(RingPage page, RowAction action) {
+    RowRing ring = page.ring;
+    rowsLeft -= 1 + page.rows;
+    for (int next = 0, left = page.rows; left > 0; ) {
+      int count = 0;
+      for (; count < Math.min(left, hashes.length); next++) {
+        long row = page.address(next);
+        if (!RowRing.hasEnded(row)) {
+          key.load(ring, row);
+          hashes[count] = key.rowHash(ring, store.program);
+          numbers[count++] = next;
+        }
+      }
+      store.fetcher.fetch(hashes, 0, count, false);
+      for (int i = 0; i < count; i++) {
+        action.accept(numbers[i], hashes[i]);
+      }
+      left -= count;
+    }
+  }
+}

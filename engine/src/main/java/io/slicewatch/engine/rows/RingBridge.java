@@ -1,0 +1,126 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.rings.EngineRows;
+import io.slicewatch.engine.rings.RingInstance;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.RuleVersion;
+
+/**
+ * Moves instances between the engine's rows and the rings. Only rules with one level have rings,
+ * and an engine that has rings has no guests.
+ */
+final class RingBridge implements EngineRows {
+  private final RowEngine engine;
+  private final RowStore store;
+  private final Spiller spiller;
+  private final BoundKeys keys = new BoundKeys();
+  private final Row row = new Row();
+
+  RingBridge(RowEngine engine, RowStore store, Spiller spiller) {
+    this.engine = engine;
+    this.store = store;
+    this.spiller = spiller;
+  }
+
+  @Override
+  public boolean hasAny(int rule) {
+    RuleRun run = engine.runIfStarted(rule);
+    return run != null && run.tables[0].index.size() > 0;
+  }
+
+  @Override
+  public boolean has(int rule, int hash, byte[] key, int at) {
+    RuleRun run = engine.runIfStarted(rule);
+    return run != null
+        && run.tables[0].index.mayHave(hash)
+        && find(run.tables[0], key, at) != RowStore.NONE;
+  }
+
+  private int find(Table table, byte[] key, int at) {
+    keys.view(key, at, table.mask, table.run.program);
+    return table.find(keys);
+  }
+
+  @Override
+  public void add(RingInstance instance) {
+    Table table = engine.run(instance.rule).tables[0];
+    if (table.movedKin != null) {
+      removeIfEnded(table, instance);
+    }
+    toRow(instance, table.run.rule, row);
+    keys.view(instance.keyBytes, instance.keyAt, table.mask, table.run.program);
+    table.insert(keys, row, instance.variables);
+  }
+
+  /** The row of an earlier instance stays for a while if it ended as one of a group. */
+  private void removeIfEnded(Table table, RingInstance instance) {
+    int ref = find(table, instance.keyBytes, instance.keyAt);
+    if (ref != RowStore.NONE) {
+      remove(table, ref);
+    }
+  }
+
+  /** Fills in a row's state and evidence. */
+  static void toRow(RingInstance from, RuleVersion rule, Row into) {
+    into.makeFresh();
+    into.state = from.state;
+    into.openedNs = from.opened.timeNs;
+    into.openedCause = cause(from.opened, from.openedState);
+    if (from.entered.timeNs != Row.NO_TIME) {
+      into.enteredNs = from.entered.timeNs;
+      into.enteredCause = cause(from.entered, from.enteredFrom);
+      into.deadlineNs = rule.timer(from.state).fixedDeadlineNs(into.enteredNs);
+    }
+    if (from.changed.timeNs != Row.NO_TIME) {
+      into.changedNs = from.changed.timeNs;
+      into.changedCause = cause(from.changed, from.state);
+    }
+  }
+
+  private static long cause(RingInstance.Stamp stamp, int state) {
+    return Cause.of(Cause.origin(stamp.source, stamp.grade), stamp.trigger, state);
+  }
+
+  @Override
+  public boolean read(int rule, byte[] key, int at, RingInstance into) {
+    RuleRun run = engine.runIfStarted(rule);
+    int ref = run == null ? RowStore.NONE : find(run.tables[0], key, at);
+    if (run == null || ref == RowStore.NONE || engine.isInterrupted(rule)) {
+      return false;
+    }
+    Table table = run.tables[0];
+    table.read(store.address(ref), row);
+    table.layout.readVariables(store.address(ref), into.variables);
+    into.rule = rule;
+    into.state = row.state;
+    into.openedState = Cause.state(row.openedCause);
+    into.enteredFrom = Cause.state(row.enteredCause);
+    fill(into.opened, row.openedNs, row.openedCause);
+    fill(into.entered, row.enteredNs, row.enteredCause);
+    fill(into.changed, row.changedNs, row.changedCause);
+    return row.state != Line.DONE && !row.overflowed;
+  }
+
+  private static void fill(RingInstance.Stamp stamp, long timeNs, long cause) {
+    stamp.timeNs = timeNs;
+    stamp.source = Cause.source(cause);
+    stamp.grade = Cause.grade(cause);
+    stamp.trigger = Cause.trigger(cause);
+  }
+
+  @Override
+  public void remove(int rule, byte[] key, int at) {
+    Table table = engine.run(rule).tables[0];
+    remove(table, find(table, key, at));
+  }
+
+  private void remove(Table table, int ref) {
+    table.readHead(store.address(ref), row);
+    table.remove(ref, store.address(ref), keys, row);
+  }
+
+  @Override
+  public void spill() {
+    spiller.relieveInBulk();
+  }
+}
