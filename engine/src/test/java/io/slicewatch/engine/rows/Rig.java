@@ -16,6 +16,8 @@ import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.engine.rings.TierShuffler;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,6 +33,9 @@ final class Rig implements AutoCloseable {
 
   /** The sink overflows with this many verdicts. */
   int room = Integer.MAX_VALUE;
+
+  /** Moves instances to the rings and back, if the engine has any. */
+  @Nullable TierShuffler shuffler;
 
   private final Sources sources = new Sources();
   private final EventBlock block = new EventBlock(100);
@@ -99,13 +104,36 @@ final class Rig implements AutoCloseable {
   }
 
   void flush() {
+    if (shuffler != null && block.size() > 0) {
+      shuffler.beforeEvents(block, allRules());
+      beforeTimers(block.timeNs(block.size() - 1));
+    }
     engine.apply(block, allRules());
     block.clear();
   }
 
   void advance(long timeNs) {
     flush();
+    beforeTimers(timeNs);
     engine.advance(allRules(), timeNs);
+    shuffle();
+  }
+
+  private void beforeTimers(long untilNs) {
+    for (int rule = 0; shuffler != null && rule < engine.program().rules().size(); rule++) {
+      shuffler.beforeTimers(rule, untilNs, true);
+    }
+  }
+
+  void shuffle() {
+    for (int rule = 0; shuffler != null && rule < engine.program().rules().size(); rule++) {
+      shuffler.atCut(rule, (_, _) -> true);
+    }
+  }
+
+  void setProgram(Program program) {
+    flush();
+    engine.setProgram(program);
   }
 
   /** Returns each verdict as its binding's keys, its time in seconds and its message. */

@@ -109,7 +109,7 @@ class StorageIsInvisibleTest {
     return busyRig(program, random).restore(chunks);
   }
 
-  private static void assertSame(Rig busy, Rig plain, String text) {
+  static void assertSame(Rig busy, Rig plain, String text) {
     List<String> instances = plain.instances();
     assertThat(busy.instances()).as(text).isEqualTo(instances);
     assertThat(busy.digests()).as(text).isEqualTo(plain.digests());
@@ -124,7 +124,7 @@ class StorageIsInvisibleTest {
         .toList();
   }
 
-  private static List<String> json(List<Verdict> verdicts) {
+  static List<String> json(List<Verdict> verdicts) {
     return verdicts.stream().map(Verdict::toJson).sorted().toList();
   }
 

@@ -1,0 +1,175 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.StorageIsInvisibleTest.assertSame;
+import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rings.TierShuffler;
+import io.slicewatch.reference.RandomRules;
+import io.slicewatch.reference.RandomTraces;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Whether an instance is in the rings or has a row of the engine's must change nothing that can be
+ * seen: not through edits, snapshots, splits and merges, nor when the rings come and go.
+ */
+class TiersAreInvisibleTest {
+  private static final long TICK_NS = 1_000_000;
+  private static final AtomicInteger TAKEN = new AtomicInteger();
+
+  private final List<Verdict> verdicts = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private String text = "";
+
+  @AfterAll
+  static void manyInstancesWereInTheRings() {
+    assertThat(TAKEN.get()).isGreaterThan(10 * (int) seeds().count());
+  }
+
+  static IntStream seeds() {
+    return RandomCase.seeds(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onRandomRulesAndTraces(int seed) {
+    random = new SplittableRandom(seed);
+    boolean large = seed % 16 == 0;
+    RandomRules writer = new RandomRules(random, large ? 60 * TICK_NS : 4 * TICK_NS);
+    text = writer.file(8);
+    RuleSet rules = RuleSet.compile(text);
+    List<TraceEvent> trace =
+        TraceEvent.inTraceOrder(
+            new RandomTraces(random, TICK_NS, large ? 25 : 2 + seed % 7)
+                .generate(rules, 0, large ? 1500 : 200));
+    RuleSet edited = RuleSet.compile(writer.declarations() + writer.rule("r0") + writer.rule("r1"));
+    long editNs = trace.get(random.nextInt(trace.size() / 2, trace.size())).timeNs() + 1;
+    Program before = Program.of(rules);
+    Program after =
+        Program.of(
+            List.of(AppliedRules.always(rules), new AppliedRules(edited, editNs, Set.of())),
+            before.seed());
+    run(before, seed % 3 == 0 ? after : before, editNs, trace);
+  }
+
+  private void run(Program before, Program after, long editNs, List<TraceEvent> trace) {
+    Rig plain = new Rig(before, PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    Rig tiered = rig(before, PositionRange.ALL, true);
+    Snapshot open = tiered.engine.snapshot(PositionRange.ALL);
+    List<String> instancesInOpen = List.of();
+    for (int i = 0; i < trace.size(); i++) {
+      long timeNs = trace.get(i).timeNs();
+      if (timeNs >= editNs && !plain.engine.program().equals(after)) {
+        List.of(plain, tiered).forEach(rig -> rig.setProgram(after));
+      }
+      if (i > 0 && timeNs > trace.get(i - 1).timeNs() && random.nextInt(trace.size()) < 25) {
+        plain.advance(timeNs - 1);
+        tiered.advance(timeNs - 1);
+        assertSameToReaders(tiered, plain);
+        if (random.nextInt(3) == 0) {
+          try (Rig restored = rig(after, PositionRange.ALL, random.nextBoolean())) {
+            assertThat(restored.restore(Rig.drain(open)).instances())
+                .as(text)
+                .isEqualTo(instancesInOpen);
+          }
+          tiered = random.nextBoolean() ? splitAndMerge(tiered) : tiered;
+          assertSameToReaders(tiered, plain);
+          open = tiered.engine.snapshot(PositionRange.ALL);
+          instancesInOpen = plain.instances();
+        }
+      }
+      plain.emit(trace.get(i), i);
+      tiered.emit(trace.get(i), i);
+    }
+    long endNs = trace.getLast().timeNs() + 100 * TICK_NS;
+    plain.advance(endNs);
+    tiered.advance(endNs);
+    assertSameToReaders(tiered, plain);
+    retire(tiered);
+    assertThat(json(verdicts)).as(text).isEqualTo(json(plain.verdicts));
+  }
+
+  private Rig rig(Program program, PositionRange range, boolean hasRings) {
+    Rig rig = new Rig(program, range, random.nextInt(1, 4));
+    rig.shuffler = hasRings ? new TierShuffler(rig.engine, random) : null;
+    return random.nextInt(8) == 0 ? rig.exhaustMemory() : rig;
+  }
+
+  private void retire(Rig rig) {
+    verdicts.addAll(rig.verdicts);
+    TAKEN.addAndGet(rig.shuffler == null ? 0 : rig.shuffler.taken);
+    rig.close();
+  }
+
+  /** The halves move their instances apart, and may overlap. */
+  private Rig splitAndMerge(Rig whole) {
+    Program program = whole.engine.program();
+    long[] positions = whole.engine.sampleRows(8);
+    long cut = positions.length == 0 ? 1 : positions[random.nextInt(positions.length)] | 1;
+    List<byte[]> chunks = new ArrayList<>();
+    PositionRange high = random.nextInt(4) == 0 ? PositionRange.ALL : PositionRange.ALL.from(cut);
+    try (Rig half = rig(program, high, random.nextInt(4) > 0).restore(whole.snapshot())) {
+      half.shuffle();
+      chunks.addAll(half.snapshot());
+    }
+    List<byte[]> low = Rig.drain(whole.engine.snapshot(PositionRange.ALL.below(cut)));
+    chunks.addAll(random.nextBoolean() ? 0 : chunks.size(), low);
+    retire(whole);
+    return rig(program, PositionRange.ALL, true).restore(chunks);
+  }
+
+  private void assertSameToReaders(Rig tiered, Rig plain) {
+    assertSame(tiered, plain, text);
+    for (RuleVersion rule : plain.engine.program().rules()) {
+      assertThat(tiered.engine.holdsNothing(rule.index()))
+          .isEqualTo(plain.engine.holdsNothing(rule.index()));
+      List<Instance> all = new ArrayList<>();
+      plain.engine.forEachContaining(rule.index(), Binding.EMPTY, all::add);
+      if (!all.isEmpty()) {
+        Instance one = all.get(random.nextInt(all.size()));
+        Binding part = one.binding().project(random.nextInt(rule.fullMask() + 1));
+        assertThat(views(tiered, one, part)).as(text).isEqualTo(views(plain, one, part));
+      }
+    }
+  }
+
+  private static List<Object> views(Rig rig, Instance one, Binding part) {
+    int rule = one.rule().index();
+    Glimpse glimpse = new Glimpse();
+    rig.engine.glimpse(rule, one.binding(), glimpse);
+    List<Binding> under = new ArrayList<>();
+    rig.engine.forEachContaining(rule, part, each -> under.add(each.binding()));
+    List<Binding> due = new ArrayList<>();
+    long untilNs = Math.min(one.deadlineNs(), Long.MAX_VALUE - 1);
+    rig.engine.forEachDue(
+        rule, untilNs - 9 * TICK_NS, untilNs, _ -> true, each -> due.add(each.binding()));
+    long[] numbers = new long[one.numbers().length];
+    Arrays.setAll(numbers, i -> one.rule().variables().isText(i) ? 0 : glimpse.frame.number(i));
+    return List.of(
+        List.of(glimpse.state, glimpse.deadlineNs, Arrays.toString(numbers)),
+        String.valueOf(rig.engine.find(rule, one.binding()).evidence()),
+        under.stream().sorted().toList(),
+        due.stream().sorted().toList());
+  }
+}
