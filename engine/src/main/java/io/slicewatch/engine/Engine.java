@@ -1,15 +1,15 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.rings.RingStore;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a program's rules over ordered events, for one range of positions. It does no I/O, reads no

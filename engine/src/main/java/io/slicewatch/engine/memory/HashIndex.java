@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * resizing reads no row.
  *
  * <p>The textbook table doubles, which leaves it about half full on average and stops the world.
- * This one is rebuilt at 75% full to be 60% full, a block at a time as changes follow. Hashes
- * keep their order across blocks, so one cursor tells which of the two rows of blocks holds a hash.
+ * This one is rebuilt at 75% full to be 60% full, a block at a time as changes follow. Hashes keep
+ * their order across blocks, so one cursor tells which of the two rows of blocks holds a hash.
  * Shrinking is the same walk.
  *
  * <p>Entries can be {@linkplain #freeze frozen}. They are then in no bucket, so a caller that does

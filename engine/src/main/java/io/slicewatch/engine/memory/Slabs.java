@@ -115,7 +115,8 @@ public final class Slabs implements AutoCloseable {
   }
 
   private boolean isLow(int block) {
-    return block >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT);
+    return block >>> SLAB_SHIFT
+        <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT);
   }
 
   /** Keeps the lower of two places for some blocks, of which the first has the contents. */

@@ -82,7 +82,9 @@ final class ChildSearch {
     long hash = RowKey.hash(store.program, parent.keys(), 0, mask, mask);
     List<RingPage> found = new ArrayList<>();
     for (RingPage page = ring.first; page != null; page = page.next) {
-      if (page.rows > 0 && page.filledAt > filledAfter && (!isFiltered || page.mayHaveParent(hash))) {
+      if (page.rows > 0
+          && page.filledAt > filledAfter
+          && (!isFiltered || page.mayHaveParent(hash))) {
         found.add(page);
       }
     }

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.Frame;

@@ -175,18 +175,20 @@ final class RingPart {
   long digest(LongToIntFunction keysHash) {
     long digest = 0;
     for (RingPage page = firstPage(); page != null; page = page.next) {
-      if (isSpent(page)) {
-        continue;
-      } else if (timed < 0) {
-        digest += weights(page, 0) * DigestTerms.factor(part.state(), Timer.NEVER);
-      } else if (firstDeadlineNs(page) > cutNs() && lastDeadlineNs(page) != Timer.NEVER) {
-        digest += weights(page, 0) * DigestTerms.factor(part.state(), part.durationNs());
-        digest += weights(page, 1 + timed) * (DigestTerms.factor(0, 1) - DigestTerms.factor(0, 0));
-      } else {
-        digest += digestOfRows(page, keysHash);
-      }
+      digest += isSpent(page) ? 0 : digest(page, keysHash);
     }
     return digest;
+  }
+
+  private long digest(RingPage page, LongToIntFunction keysHash) {
+    if (timed < 0) {
+      return weights(page, 0) * DigestTerms.factor(part.state(), Timer.NEVER);
+    } else if (firstDeadlineNs(page) <= cutNs() || lastDeadlineNs(page) == Timer.NEVER) {
+      return digestOfRows(page, keysHash);
+    }
+    long factorPerNs = DigestTerms.factor(0, 1) - DigestTerms.factor(0, 0);
+    return weights(page, 0) * DigestTerms.factor(part.state(), part.durationNs())
+        + weights(page, 1 + timed) * factorPerNs;
   }
 
   /** Sums the weights of a page's instances, each times 1 or a time. */

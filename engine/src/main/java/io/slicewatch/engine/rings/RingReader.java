@@ -95,7 +95,11 @@ public final class RingReader {
     ring.read(row, image.words);
     key.load(ring, row);
     instance.read(
-        store.program.rule(part.rule), part.part, image.words, ring.shape.stamps, part.triggerBySlot);
+        store.program.rule(part.rule),
+        part.part,
+        image.words,
+        ring.shape.stamps,
+        part.triggerBySlot);
     instance.setKey(key.bytes, 0);
     return instance;
   }

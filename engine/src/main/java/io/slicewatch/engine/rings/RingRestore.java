@@ -141,7 +141,11 @@ public final class RingRestore {
       }
     }
     own.sort(Comparator.comparingInt(ShapePart::member));
-    return family == null ? null : rings.families().shape(family, stamps, columns.length - 2 * stamps, own.toArray(ShapePart[]::new));
+    return family == null
+        ? null
+        : rings
+            .families()
+            .shape(family, stamps, columns.length - 2 * stamps, own.toArray(ShapePart[]::new));
   }
 
   private void readSource(ByteReader in) {

@@ -62,7 +62,8 @@ final class RingTidier {
       }
     }
     long visits = Math.min(store.pages.count(), LEAST_VISITS + VISITS_PER_NEW_PAGE * newPages);
-    for (RingPage page; visits-- > 0 && rowsLeft > 0 && (page = store.pages.after(hand)) != null; ) {
+    for (RingPage page;
+        visits-- > 0 && rowsLeft > 0 && (page = store.pages.after(hand)) != null; ) {
       hand = page.id;
       visit(page);
     }
@@ -105,7 +106,8 @@ final class RingTidier {
   private void drop(RingPage page) {
     forEachRow(
         page,
-        (number, hash) -> store.index.remove(RingStore.indexHash(hash), RingPages.ref(page, number)));
+        (number, hash) ->
+            store.index.remove(RingStore.indexHash(hash), RingPages.ref(page, number)));
     store.pages.drop(page);
   }
 

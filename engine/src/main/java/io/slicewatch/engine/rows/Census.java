@@ -1,14 +1,14 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rings.RingReader;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.engine.RuleStats;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts and samples rows by their pages, so that the cost is a small part of reading them. Pages

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingInstance;
-import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
@@ -9,6 +7,8 @@ import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.rings.RingInstance;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
@@ -164,7 +164,9 @@ final class Inspector {
     }
     RingStore rings = store.rings;
     if (rings != null) {
-      rings.reader().forEachDue(rule, afterNs, untilNs, states, each -> visitor.accept(instance(each)));
+      rings
+          .reader()
+          .forEachDue(rule, afterNs, untilNs, states, each -> visitor.accept(instance(each)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -24,6 +23,7 @@ import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,7 +202,10 @@ final class RowStore implements AutoCloseable {
 
   /** Returns the part of that which is on the heap, and cannot go to disk. */
   long heapBytes() {
-    return pages.heapBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes + ringsHeapBytes();
+    return pages.heapBytes()
+        + (long) pageObjects * RowPage.HEAP_BYTES
+        + kinBytes
+        + ringsHeapBytes();
   }
 
   private long ringsHeapBytes() {

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
@@ -156,8 +156,7 @@ final class SnapshotReader implements Restore {
       BoundKeys keys = pendingKeys[pending];
       in.skip(keys.view(in.array(), in.position(), table.mask, program) - in.position());
       rows++;
-      if (table.overlaps(engine.range(), keys)
-          && !(mayRepeat && isKnown(table, keys))) {
+      if (table.overlaps(engine.range(), keys) && !(mayRepeat && isKnown(table, keys))) {
         pendingRefs[pending++] = table.append(keys, row, frame);
         if (pending == BATCH_ROWS) {
           linkPending(table);

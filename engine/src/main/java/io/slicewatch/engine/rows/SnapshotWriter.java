@@ -1,11 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingSnapshot;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.rings.RingSnapshot;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;

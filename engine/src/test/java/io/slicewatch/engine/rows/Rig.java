@@ -12,17 +12,17 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.engine.rings.TierShuffler;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One engine, fed with readable events, and the verdicts that it has reached. */
 final class Rig implements AutoCloseable {
