@@ -22,6 +22,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -168,7 +169,7 @@ class TiersAreInvisibleTest {
     Arrays.setAll(numbers, i -> one.rule().variables().isText(i) ? 0 : glimpse.frame.number(i));
     return List.of(
         List.of(glimpse.state, glimpse.deadlineNs, Arrays.toString(numbers)),
-        String.valueOf(rig.engine.find(rule, one.binding()).evidence()),
+        Objects.requireNonNull(rig.engine.find(rule, one.binding())).evidence(),
         under.stream().sorted().toList(),
         due.stream().sorted().toList());
   }
