@@ -4,6 +4,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -43,6 +44,22 @@ public interface Engine extends Instances, AutoCloseable {
   RingStore useRings();
 
   @Nullable RingStore rings();
+
+  /** Gives the engine rings, and a sieve in front of it for an inbox to use. */
+  Sieve useSieve();
+
+  @Nullable Sieve sieve();
+
+  /** Whether a rule stays at its cut though it has work, so that another turn gets further. */
+  default boolean isBusy(int rule) {
+    Sieve sieve = sieve();
+    return races().isBusy(rule) || (sieve != null && sieve.isBusy(rule));
+  }
+
+  default boolean isBusy() {
+    Sieve sieve = sieve();
+    return races().isBusy() || (sieve != null && sieve.isBusy());
+  }
 
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
   void apply(EventBlock block, BitSet rules);

@@ -49,7 +49,8 @@ final class PaymentLanes implements RacingPayments.Sender {
   private final long[] lastNs = new long[SOURCES];
   private final long[] sequences = new long[SOURCES];
   private final byte[] account = "acct_00000000000000".getBytes(StandardCharsets.UTF_8);
-  private final byte[] hold = "00000000-0000-0000-0000-000000000000".getBytes(StandardCharsets.UTF_8);
+  private final byte[] hold =
+      "00000000-0000-0000-0000-000000000000".getBytes(StandardCharsets.UTF_8);
   private final byte[] fields = new byte[128];
   private long baseNs;
   private int ticks;
@@ -59,7 +60,8 @@ final class PaymentLanes implements RacingPayments.Sender {
   PaymentLanes(Program program, List<PositionRange> ranges, Flaws flaws) {
     this.flaws = flaws;
     this.shards = ranges.size();
-    this.types = RacingPayments.TYPES.stream().mapToInt(t -> program.latestType(t).index()).toArray();
+    this.types =
+        RacingPayments.TYPES.stream().mapToInt(t -> program.latestType(t).index()).toArray();
     for (int input = 0; input < routers.length; input++) {
       SourceNames names = new SourceNames();
       for (int source = input; source < SOURCES; source += routers.length) {

@@ -215,7 +215,8 @@ public final class SieveComparison {
       taken += sieve == null ? 0 : (double) sieve.taken(rule.index());
       forwarded += sieve == null ? 0 : (double) sieve.forwarded(rule.index());
     }
-    System.out.printf("  %s: %.3f%% forwarded%n", rule.name(), 100 * forwarded / (taken + forwarded));
+    System.out.printf(
+        "  %s: %.3f%% forwarded%n", rule.name(), 100 * forwarded / (taken + forwarded));
   }
 
   /** Takes both copies to one cut, and compares them there. */

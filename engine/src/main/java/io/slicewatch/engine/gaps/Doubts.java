@@ -85,7 +85,8 @@ public final class Doubts implements GapHooks {
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = trackerForStretch(rule);
-      Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
+      Interest own =
+          tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
       return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;

@@ -130,7 +130,8 @@ final class Tracker {
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
-      timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks);
+      timers[state] =
+          hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks);
     }
     int fullMask = shape.version.fullMask();
     return new Interest(

@@ -24,6 +24,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;
@@ -99,6 +100,17 @@ public final class RowEngine implements Engine {
   public RingStore useRings() {
     store.rings = new RingStore(this, bridge);
     return store.rings;
+  }
+
+  @Override
+  public Sieve useSieve() {
+    store.sieve = new Sieve(this, useRings());
+    return store.sieve;
+  }
+
+  @Override
+  public @Nullable Sieve sieve() {
+    return store.sieve;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,8 @@ final class RowStore implements AutoCloseable {
 
   /** The instances that the sieve steps, if there is a sieve. They share the slabs. */
   @Nullable RingStore rings;
+
+  @Nullable Sieve sieve;
 
   /** The rules that keep instances in other rules' rows. */
   final List<Guest> guests = new ArrayList<>();

@@ -101,7 +101,9 @@ final class FamilyTerms {
     active |= 1L << index;
   }
 
-  /** Reads what the engine holds. Call it once everything that is known in advance is handed over. */
+  /**
+   * Reads what the engine holds. Call it once everything that is known in advance is handed over.
+   */
   void refresh() {
     held = 0;
     for (long rest = active; rest != 0; rest &= rest - 1) {

@@ -26,13 +26,12 @@ final class Forwarded {
   Map<IntList, BitSet> groups(BitSet rules) {
     Map<IntList, BitSet> groups = new LinkedHashMap<>();
     BitSet rest = (BitSet) rules.clone();
-    headsByRule.forEach(
-        (rule, heads) -> {
-          if (rules.get(rule)) {
-            groups.computeIfAbsent(heads, _ -> new BitSet()).set(rule);
-            rest.clear(rule);
-          }
-        });
+    headsByRule.forEach((rule, heads) -> {
+      if (rules.get(rule)) {
+        groups.computeIfAbsent(heads, _ -> new BitSet()).set(rule);
+        rest.clear(rule);
+      }
+    });
     if (!rest.isEmpty()) {
       groups.put(new IntList(), rest);
     }

@@ -168,7 +168,8 @@ final class KeySteps {
   /** Plays the first so many of the window's order, for the members that stay uneventful. */
   private void conclude(int head, FamilyTerms terms, int count, long members, long known) {
     long absent = members & ~row.shape.members & ~known;
-    long held = absent == 0 ? 0 : terms.heldByEngine(absent, window.batch(head), window.match(head));
+    long held =
+        absent == 0 ? 0 : terms.heldByEngine(absent, window.batch(head), window.match(head));
     long eventful = known | held;
     if (known != 0) {
       handOver(head, known);
@@ -251,8 +252,7 @@ final class KeySteps {
         nextNs = timeNs;
         break;
       } else if (timeNs > times.cutNs()) {
-        long refused =
-            passDeadlines(terms, members, previousNs, timeNs, timeNs + times.marginNs());
+        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.marginNs());
         refused = refused != 0 ? refused : step(position, members);
         if (refused != 0) {
           return refused;

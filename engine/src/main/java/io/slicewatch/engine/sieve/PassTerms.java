@@ -2,8 +2,8 @@ package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Families;
-import java.util.function.Function;
 import io.slicewatch.engine.paths.RuleFamily;
+import java.util.function.Function;
 
 /** The {@link FamilyTerms} of one pass, by entrance. */
 final class PassTerms {

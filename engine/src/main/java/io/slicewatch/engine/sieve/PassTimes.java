@@ -12,8 +12,8 @@ import io.slicewatch.engine.order.Pass;
  *
  * @param untilNs the events after the cut and up to this time are <em>due</em>
  * @param errorNs no event that the sieve takes, and no deadline in the rings, is further off
- * @param settledNs a deadline up to this time can race with no notice, and with no event that is not
- *     shown
+ * @param settledNs a deadline up to this time can race with no notice, and with no event that is
+ *     not shown
  */
 record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   /** With this many matches, more input is surely about to come. */

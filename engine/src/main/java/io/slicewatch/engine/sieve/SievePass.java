@@ -155,23 +155,21 @@ final class SievePass {
       noteOverhangs(terms, times);
     }
     Map<IntList, BitSet> groups = steps.forwarded.groups(sieved);
-    groups.forEach(
-        (heads, rules) -> {
-          fill(heads);
-          give(rules, times.untilNs());
-        });
+    groups.forEach((heads, rules) -> {
+      fill(heads);
+      give(rules, times.untilNs());
+    });
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
     if (behind.isEmpty()) {
       sieve.planned.commit(window);
     }
-    reached.forEach(
-        (timeNs, rules) -> {
-          if (!behind.isEmpty()) {
-            steps.takeAgain(rules, timeNs);
-          }
-          advance(rules, times.endingAt(timeNs), terms, groups);
-        });
+    reached.forEach((timeNs, rules) -> {
+      if (!behind.isEmpty()) {
+        steps.takeAgain(rules, timeNs);
+      }
+      advance(rules, times.endingAt(timeNs), terms, groups);
+    });
     sieve.planned.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
       takeBack(steps, terms);
@@ -190,7 +188,8 @@ final class SievePass {
       }
       int most = sieve.rowsPerPass;
       boolean isDone =
-          rings.handOverDue(rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
+          rings.handOverDue(
+                  rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
               && (settledNs == times.untilNs()
                   || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
       if (!isDone) {
@@ -293,22 +292,21 @@ final class SievePass {
         matches[terms.families[id].rule(Long.numberOfTrailingZeros(rest))] += byEntrance[id];
       }
     }
-    groups.forEach(
-        (heads, some) -> {
-          int count = collect(heads);
-          for (int rule : some.stream().filter(rules::get).toArray()) {
-            long bit = 1L << rings.families().member(rule);
-            long given = 0;
-            for (int i = 0; i < count; i++) {
-              int position = window.order[i];
-              boolean applies = (terms.applying[window.entrances[position]] & bit) != 0;
-              given += applies && counts(position, times) ? 1 : 0;
-            }
-            sieve.forwarded[rule] += given;
-            sieve.taken[rule] += matches[rule] - given;
-            rings.advanced(rule, times.untilNs(), matches[rule] - given);
-          }
-        });
+    groups.forEach((heads, some) -> {
+      int count = collect(heads);
+      for (int rule : some.stream().filter(rules::get).toArray()) {
+        long bit = 1L << rings.families().member(rule);
+        long given = 0;
+        for (int i = 0; i < count; i++) {
+          int position = window.order[i];
+          boolean applies = (terms.applying[window.entrances[position]] & bit) != 0;
+          given += applies && counts(position, times) ? 1 : 0;
+        }
+        sieve.forwarded[rule] += given;
+        sieve.taken[rule] += matches[rule] - given;
+        rings.advanced(rule, times.untilNs(), matches[rule] - given);
+      }
+    });
   }
 
   private boolean counts(int position, PassTimes times) {

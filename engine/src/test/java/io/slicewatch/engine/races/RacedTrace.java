@@ -113,7 +113,9 @@ final class RacedTrace {
     this.seed = seed;
     boolean isLifted = seed % 4 > 1;
     this.given =
-        isLifted ? new RandomCase(seed, events, _ -> 250 * MS, file) : new RandomCase(seed, events, file);
+        isLifted
+            ? new RandomCase(seed, events, _ -> 250 * MS, file)
+            : new RandomCase(seed, events, file);
     this.random = given.random;
     this.endNs = (isLifted ? stampWithLifts() : stampWithErrors()) + 40 * given.tickNs;
     stamped.sort(

@@ -292,7 +292,9 @@ final class RacingShards {
           cutsNs = cutsNs();
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           inbox.advance(
-              TraceSink.of(engine), rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
+              TraceSink.of(engine),
+              rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs),
+              _ -> frontierNs);
           engine.startTurn(Integer.MAX_VALUE, _ -> false);
           engine.interrupted().stream().forEach(engine::resume);
           inbox.release(engine::cutNs, Long.MAX_VALUE);

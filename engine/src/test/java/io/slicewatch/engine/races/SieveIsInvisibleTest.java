@@ -85,7 +85,11 @@ final class SieveIsInvisibleTest {
       RandomCase given = trace.given;
       String text =
           random.nextBoolean()
-              ? given.text.replace("n > 1", "n > 2").replace("n > 9", "n > 7").replace("ms ", "0ms ")
+              ? given
+                  .text
+                  .replace("n > 1", "n > 2")
+                  .replace("n > 9", "n > 7")
+                  .replace("ms ", "0ms ")
               : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
       RuleSet edited = RuleSet.compile(text);
       long atNs = trace.stamped.get(random.nextInt(EVENTS)).timeNs();
@@ -116,7 +120,8 @@ final class SieveIsInvisibleTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void verdictsAreTheSame(int seed) {
-    new Trial(seed).assertSameVerdicts(seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted);
+    new Trial(seed)
+        .assertSameVerdicts(seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted);
   }
 
   @ParameterizedTest
@@ -124,9 +129,8 @@ final class SieveIsInvisibleTest {
   void soAreTheyWhileRulesLagAndShardsRestartAndSplit(int seed) {
     Trial trial = new Trial(seed);
     long stepNs = 3 * trial.trace.given.tickNs;
-    trial.assertSameVerdicts(
-        shards ->
-            shards.lagging(new SplittableRandom(seed)).shaken(new SplittableRandom(seed), stepNs));
+    trial.assertSameVerdicts(shards ->
+        shards.lagging(new SplittableRandom(seed)).shaken(new SplittableRandom(seed), stepNs));
   }
 
   @ParameterizedTest
@@ -144,7 +148,9 @@ final class SieveIsInvisibleTest {
   @Test
   void theSieveTakesManyOfThoseSteps() {
     long steps =
-        IntStream.range(0, 20).mapToLong(seed -> new Trial(seed).shards(true).whole().sievedSteps).sum();
+        IntStream.range(0, 20)
+            .mapToLong(seed -> new Trial(seed).shards(true).whole().sievedSteps)
+            .sum();
     assertThat(steps).isGreaterThan(20L * EVENTS / 4);
   }
 }
