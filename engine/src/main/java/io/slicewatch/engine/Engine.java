@@ -41,11 +41,16 @@ public interface Engine extends Instances, AutoCloseable {
    * the first row or restore. All that reads the engine sees those instances too, but for {@link
    * #scanDue}. Events and timers do not reach them here.
    */
-  RingStore useRings();
+  default RingStore useRings() {
+    return useSieve().rings();
+  }
 
-  @Nullable RingStore rings();
+  default @Nullable RingStore rings() {
+    Sieve sieve = sieve();
+    return sieve == null ? null : sieve.rings();
+  }
 
-  /** Gives the engine rings, and a sieve in front of it for an inbox to use. */
+  /** Gives the engine {@linkplain #useRings rings}, and returns the sieve that an inbox uses. */
   Sieve useSieve();
 
   @Nullable Sieve sieve();

@@ -5,6 +5,7 @@ import static io.slicewatch.microbench.RacingPayments.TICK_NS;
 
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -18,6 +19,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -106,7 +108,9 @@ public final class SieveComparison {
     List<Object> state() {
       List<Object> state = new ArrayList<>();
       for (Engine engine : engines) {
-        state.add(engine.stats());
+        for (RuleStats stats : engine.stats()) {
+          state.add(stats.matches() + " " + Arrays.toString(stats.byState()));
+        }
         program.rules().forEach(rule -> state.add(engine.digest(rule.index())));
       }
       return state;

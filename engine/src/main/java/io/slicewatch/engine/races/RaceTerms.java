@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class RaceTerms {
   private final RuleRaces races;
 
-  RaceTerms(RuleRaces races) {
-    this.races = races;
+  /** Is good until the program changes. */
+  public RaceTerms(Races all, int rule) {
+    all.followProgram();
+    this.races = all.ofRule(rule);
   }
 
   /** Whether even an event that races with nothing must be shown. */

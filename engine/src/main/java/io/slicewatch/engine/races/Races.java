@@ -193,12 +193,6 @@ public final class Races implements Lookahead, VerdictSink {
     hasSeenErrors |= grade != ErrorGrade.EXACT;
   }
 
-  /** Returns what tells which of a rule's events may go unseen, good until the program changes. */
-  public RaceTerms terms(int rule) {
-    followProgram();
-    return new RaceTerms(ofRule(rule));
-  }
-
   private boolean mayMeetGaps(int rule) {
     return !engine.gaps().interest(rule).isIdle();
   }
@@ -486,7 +480,7 @@ public final class Races implements Lookahead, VerdictSink {
         Math.min(ofRule(rule).oldestStartNs(cutNs), Times.plus(cutNs, -2 * Protocol.MAX_ERROR_NS)));
   }
 
-  private void followProgram() {
+  void followProgram() {
     if (engine.program().equals(program)) {
       return;
     }

@@ -97,25 +97,15 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public RingStore useRings() {
-    store.rings = new RingStore(this, bridge);
-    return store.rings;
-  }
-
-  @Override
   public Sieve useSieve() {
-    store.sieve = new Sieve(this, useRings());
+    store.rings = new RingStore(this, bridge);
+    store.sieve = new Sieve(this, store.rings);
     return store.sieve;
   }
 
   @Override
   public @Nullable Sieve sieve() {
     return store.sieve;
-  }
-
-  @Override
-  public @Nullable RingStore rings() {
-    return store.rings;
   }
 
   @Override

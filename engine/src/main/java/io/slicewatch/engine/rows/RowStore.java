@@ -200,6 +200,7 @@ final class RowStore implements AutoCloseable {
         + (long) pageObjects * RowPage.HEAP_BYTES
         + kinBytes
         + ringsHeapBytes()
+        + (sieve == null ? 0 : sieve.bytes())
         + doubtBytes.getAsLong();
   }
 

@@ -81,7 +81,7 @@ final class FamilyTerms {
     Member member = members.get(index);
     if (member == null) {
       int rule = family.rule(index).index();
-      member = new Member(rule, engine.races().terms(rule));
+      member = new Member(rule, new RaceTerms(engine.races(), rule));
       members.set(index, member);
     }
     return member;

@@ -115,7 +115,7 @@ final class MatchWindow {
         continue;
       }
       long hash = hashes[position];
-      int slot = (int) (hash * 0x9E37_79B9_7F4A_7C15L >>> shift);
+      int slot = (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> shift);
       int last = table[slot];
       while (last != 0 && hashes[last - 1] != hash) {
         slot = (slot + 1) & mask;

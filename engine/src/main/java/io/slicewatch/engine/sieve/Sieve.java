@@ -73,6 +73,10 @@ public final class Sieve implements PassFilter {
     this.planned = new PlannedRows(rings);
   }
 
+  public RingStore rings() {
+    return rings;
+  }
+
   /** From now on, a rule with more rows to hand over than this takes several passes to do so. */
   public void limitPasses(int rows) {
     rowsPerPass = rows;

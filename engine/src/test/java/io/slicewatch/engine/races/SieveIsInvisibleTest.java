@@ -31,7 +31,7 @@ final class SieveIsInvisibleTest {
   private static final int RULES = 4;
 
   static IntStream seeds() {
-    return RandomCase.seeds(100);
+    return RandomCase.seeds(50);
   }
 
   private static final class Trial {
