@@ -66,6 +66,7 @@ public final class BatchMatcher {
   int[] entrances = {};
   long[] details = {};
   int count;
+  int allFlags;
 
   private final PositionRange range;
   private final Sources sources;
@@ -108,6 +109,7 @@ public final class BatchMatcher {
       keysByType = new TypeKeys[program.types().size()];
     }
     count = 0;
+    allFlags = 0;
     joinedKeys.clear();
     batch.unpack(0, batch.count, events);
     for (int event = 0; event < batch.count; event++) {
@@ -149,6 +151,7 @@ public final class BatchMatcher {
         continue;
       }
       int match = count++;
+      allFlags |= flags | place;
       int origin = RowImage.origin((int) events.sources[event], grade, entrance.slot);
       hashes[match] = hash(keys.keys) ^ entrance.family.salt;
       timesNs[match] = timeNs;

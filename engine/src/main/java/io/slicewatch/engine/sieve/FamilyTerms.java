@@ -8,10 +8,9 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.RaceTerms;
 import io.slicewatch.engine.rings.RingStore;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +47,16 @@ final class FamilyTerms {
   /** The latest cut of any other member. */
   long latestCutNs;
 
+  /** The slots of the events that have a line to try where there is no instance, or are watched. */
+  int openingSlots;
+
   /** Whether a deadline may pass. */
   boolean hasDue;
 
   private final Engine engine;
   private final RingStore rings;
-  private final List<@Nullable Member> members = new ArrayList<>();
+  private final @Nullable Member[] members;
+  private final long[] membersBySlot = new long[RuleFamily.MOST_SLOTS];
   private final int[] parentMasks;
 
   /** The members of which the engine holds anything. */
@@ -72,18 +75,17 @@ final class FamilyTerms {
     this.rings = rings;
     this.parentMasks = family.parentMasks();
     this.rivalries = new Rivalries(family, member -> member(member).races, engine.sources());
-    for (int member = 0; member < family.size(); member++) {
-      members.add(null);
-    }
+    this.members = new Member[family.size()];
   }
 
   private Member member(int index) {
-    Member member = members.get(index);
-    if (member == null) {
-      int rule = family.rule(index).index();
-      member = new Member(rule, new RaceTerms(engine.races(), rule));
-      members.set(index, member);
-    }
+    Member member = members[index];
+    return member != null ? member : addMember(index);
+  }
+
+  private Member addMember(int index) {
+    Member member = new Member(rule(index), new RaceTerms(engine.races(), rule(index)));
+    members[index] = member;
     return member;
   }
 
@@ -114,6 +116,21 @@ final class FamilyTerms {
       boolean isHeld = member.hasEngineRows || member.raced != null || member.doubted != null;
       held |= isHeld ? Long.lowestOneBit(rest) : 0;
     }
+  }
+
+  /** Says that some members take the events of an entrance of whole bindings. */
+  void admit(Entrance entrance, long some) {
+    membersBySlot[entrance.slot] |= some;
+    openingSlots |= rings.moves().isInert(family.empty, entrance, some) ? 0 : 1 << entrance.slot;
+  }
+
+  /** Returns the active members that take events of the slots in a summary. */
+  long membersOf(int summary) {
+    long found = 0;
+    for (int rest = summary & ~MatchWindow.UNUSUAL; rest != 0; rest &= rest - 1) {
+      found |= membersBySlot[Integer.numberOfTrailingZeros(rest)];
+    }
+    return found & active;
   }
 
   /** Reads the cuts of all the members, in the pass or not. */
@@ -206,6 +223,8 @@ final class FamilyTerms {
   void endPass() {
     active = 0;
     hasDue = false;
+    openingSlots = 0;
+    Arrays.fill(membersBySlot, 0);
     busyParents.clear();
     busyBits = 0;
   }

@@ -2,6 +2,7 @@ package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
@@ -10,13 +11,10 @@ import io.slicewatch.engine.rings.RingStore;
 import java.util.BitSet;
 
 /**
- * Plays each key's events of one pass on a copy of its row, and hands the key to the engine for the
+ * Plays each key's events of one pass on its row, and hands the key to the engine for the
  * rules that find it eventful.
  */
 final class KeySteps {
-  /** How many keys have their cache misses overlapped. */
-  static final int CHUNK = 256;
-
   /** A key that the engine has is offered back in one pass of this many, so that few bounce. */
   private static final int RETURN_ODDS = 4;
 
@@ -28,13 +26,12 @@ final class KeySteps {
   private final RingStore rings;
   private final Moves moves;
   private final MatchWindow window;
-  private final PlannedRows planned;
+  private final UndoLog undoLog;
   private final PassTerms pass;
   private final int turn;
   private final RowImage row = new RowImage();
-  private final long[] chunk = new long[CHUNK];
   private PassTimes times;
-  private boolean mayOpen;
+  private final boolean mayOpen;
 
   /** Whether the keys have been played before, and are known to be uneventful. */
   private boolean isSure;
@@ -46,96 +43,110 @@ final class KeySteps {
   KeySteps(
       RingStore rings,
       MatchWindow window,
-      PlannedRows planned,
+      UndoLog undoLog,
       PassTerms pass,
       PassTimes times,
       int turn) {
     this.rings = rings;
     this.moves = rings.moves();
     this.window = window;
-    this.planned = planned;
+    this.undoLog = undoLog;
+    this.mayOpen = rings.hasRoom();
     this.pass = pass;
     this.times = times;
     this.turn = turn;
   }
 
-  void plan() {
-    mayOpen = rings.hasRoom();
-    for (int from = 0; from < window.headCount; from += CHUNK) {
-      int to = Math.min(window.headCount, from + CHUNK);
-      fetch(from, to);
-      for (int i = from; i < to; i++) {
-        int head = window.heads[i];
-        FamilyTerms terms = pass.families[window.entrances[head]];
-        if (window.isAlone(head)) {
-          planAlone(head, terms);
-        } else {
-          planSeveral(head, terms);
-        }
-      }
-    }
-  }
-
-  private void fetch(int from, int to) {
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      int head = window.heads[i];
-      chunk[count] = window.hashes[head];
-      count += !window.isAlone(head) || needsRow(head) ? 1 : 0;
-    }
-    rings.fetch(chunk, 0, count);
-  }
-
   /** An event that is not due matters to its row only if it can race with a deadline that is. */
-  private boolean needsRow(int position) {
+  boolean needsRow(int position) {
     long timeNs = window.timesNs[position];
     return timeNs > times.cutNs()
         && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
   }
 
-  private void planAlone(int head, FamilyTerms terms) {
-    int entrance = window.entrances[head];
-    long members = pass.applying[entrance];
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    boolean isDue = times.isDue(window.timesNs[head]);
-    long eventful = isDue ? pass.wanting[entrance] : 0;
-    eventful |= window.isOdd[head] || terms.hasBusyParent(batch, match) ? members : 0;
-    if (!needsRow(head)) {
-      eventful |= terms.heldByEngine(members, batch, match);
-      if (eventful != 0) {
-        find(head, terms);
-        forward(head, terms, eventful);
-      }
-      return;
-    }
-    find(head, terms);
-    read(terms);
-    window.order[0] = head;
-    conclude(head, terms, 1, members, eventful);
+  /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
+  boolean mayBeIdle(int head) {
+    int opening = pass.families[window.entrances[head]].openingSlots;
+    return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
   }
 
-  private void planSeveral(int head, FamilyTerms terms) {
-    int count = window.collect(head, 0);
-    long members = 0;
-    long eventful = 0;
-    int slots = 0;
-    for (int i = 0; i < count; i++) {
-      int position = window.order[i];
-      int entrance = window.entrances[position];
-      members |= pass.applying[entrance];
-      slots |= 1 << pass.entrances[entrance].slot;
-      eventful |= window.isOdd[position] ? pass.applying[entrance] : 0;
-      eventful |= times.isDue(window.timesNs[position]) ? pass.wanting[entrance] : 0;
+  /** Takes a key that has one event. */
+  void takeAlone(int head) {
+    int entrance = window.entrances[head];
+    FamilyTerms terms = pass.families[entrance];
+    long members = pass.applying[entrance];
+    long timeNs = window.timesNs[head];
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    if (!times.isDue(timeNs)
+        || (window.summaries[head] & MatchWindow.UNUSUAL) != 0
+        || terms.hasBusyParent(batch, match)) {
+      takeUnusual(head, terms, members);
+      return;
     }
+    // The rest is conclude(), for the commonest case, and gives up before it has changed anything.
+    long hash = window.hashes[head];
+    byte[] key = batch.keyBytes(match);
+    int at = batch.keyAt(match);
+    int length = batch.keyLength(match);
+    long found = rings.find(hash, terms.family, key, at, length);
+    place = found;
+    read(terms);
+    long absent = members & ~row.shape.members;
+    long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
+    undoLog.offer(head, row);
+    if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
+        || firstDeadlineNs() <= byNs
+        || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
+        || firstDeadlineNs() <= byNs) {
+      takeUnusual(head, terms, members);
+    } else if (found != RingStore.NONE || row.shape.members != 0) {
+      undoLog.keep();
+      rings.put(hash, found, key, at, length, row);
+    }
+  }
+
+  private void takeUnusual(int head, FamilyTerms terms, long members) {
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
+    eventful |= window.isOdd[head] || terms.hasBusyParent(batch, match) ? members : 0;
+    if (needsRow(head) || eventful != 0 || terms.heldByEngine(members, batch, match) != 0) {
+      find(head, terms);
+      read(terms);
+      window.order[0] = head;
+      conclude(head, terms, needsRow(head) ? 1 : 0, members, eventful);
+    }
+  }
+
+  /** Takes a key that has more. */
+  void takeSeveral(int head) {
+    FamilyTerms terms = pass.families[window.entrances[head]];
+    int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
+    long members = terms.membersOf(slots);
+    boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
+    boolean hasBusyParent = terms.hasBusyParent(window.batch(head), window.match(head));
+    find(head, terms);
+    if (place == RingStore.NONE
+        && mayBeIdle(head)
+        && !mayRace
+        && !hasBusyParent
+        && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
+      return;
+    }
+    int count = window.collect(head, 0);
     if (!window.haveOneKey(count)) {
       forwardEach(head, terms, count, members);
       return;
     }
-    eventful |= terms.hasBusyParent(window.batch(head), window.match(head)) ? members : 0;
-    find(head, terms);
+    long eventful = hasBusyParent ? members : 0;
+    for (int i = 0; slots != window.summaries[head] && i < count; i++) {
+      int position = window.order[i];
+      eventful |= window.isOdd[position] ? pass.applying[window.entrances[position]] : 0;
+      eventful |=
+          times.isDue(window.timesNs[position]) ? pass.wanting[window.entrances[position]] : 0;
+    }
     read(terms);
-    boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
     if (!mayRace && isInert(count, members)) {
       conclude(head, terms, 0, members, eventful);
       return;
@@ -175,13 +186,15 @@ final class KeySteps {
       handOver(head, known);
       read(terms);
     }
+    undoLog.offer(head, row);
     for (long refused; (refused = play(terms, count, members & ~eventful)) != 0; ) {
       eventful |= refused;
       handOver(head, refused);
       read(terms);
+      undoLog.offer(head, row);
     }
-    if (hasStepped && (place != RingStore.NONE || row.shape.members != 0)) {
-      planned.add(head, window.hashes[head], place, row);
+    if (put(head)) {
+      undoLog.keep();
     }
     if (eventful != 0) {
       forwarded.add(head, terms, eventful);
@@ -191,9 +204,16 @@ final class KeySteps {
     }
   }
 
-  private void forward(int head, FamilyTerms terms, long members) {
-    handOver(head, members);
-    forwarded.add(head, terms, members);
+  /** Stores the row that has been played, and tells whether there was any need. */
+  private boolean put(int head) {
+    if (!hasStepped || (place == RingStore.NONE && row.shape.members == 0)) {
+      return false;
+    }
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    byte[] key = batch.keyBytes(match);
+    rings.put(window.hashes[head], place, key, batch.keyAt(match), batch.keyLength(match), row);
+    return true;
   }
 
   private void handOver(int head, long members) {
@@ -271,18 +291,19 @@ final class KeySteps {
 
   private long step(int position, long members) {
     int entrance = window.entrances[position];
-    BatchMatches batch = window.batch(position);
-    int match = window.match(position);
     hasStepped = true;
-    return moves.step(
-        row,
+    return step(
         pass.entrances[entrance],
         members & pass.applying[entrance],
-        batch.bytes(),
-        batch.fieldsAt(match),
-        window.timesNs[position],
-        batch.origin(match),
-        !isSure);
+        window.batch(position),
+        window.match(position),
+        window.timesNs[position]);
+  }
+
+  private long step(Entrance entrance, long members, BatchMatches batch, int match, long timeNs) {
+    int origin = batch.origin(match);
+    return moves.step(
+        row, entrance, members, batch.bytes(), batch.fieldsAt(match), timeNs, origin, !isSure);
   }
 
   /**
@@ -316,9 +337,8 @@ final class KeySteps {
     return refused;
   }
 
-  /** Drops the plan, and takes some rules up to a time that is no later than the planned one. */
+  /** Takes some rules again, once the pass is undone, up to a time that is no later. */
   void takeAgain(BitSet rules, long untilNs) {
-    planned.clear();
     times = times.endingAt(untilNs);
     isSure = true;
     long[] among = new long[pass.entrances.length];
@@ -333,7 +353,6 @@ final class KeySteps {
         takeAgain(head, pass.families[window.entrances[head]], members);
       }
     }
-    planned.commit(window);
   }
 
   private void takeAgain(int head, FamilyTerms terms, long candidates) {
@@ -346,9 +365,8 @@ final class KeySteps {
     find(head, terms);
     read(terms);
     if (play(terms, count, members) != 0) {
-      throw new IllegalStateException("a step that was planned could not be taken");
-    } else if (hasStepped && (place != RingStore.NONE || row.shape.members != 0)) {
-      planned.add(head, window.hashes[head], place, row);
+      throw new IllegalStateException("a step could not be taken a second time");
     }
+    put(head);
   }
 }

@@ -5,6 +5,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.order.TimeSort;
 import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RuleFamily;
 import java.util.Arrays;
 
 /**
@@ -13,6 +14,9 @@ import java.util.Arrays;
  */
 final class MatchWindow {
   static final int NONE = -1;
+
+  /** In a summary: some event is odd, or is of a type that the engine wants to see. */
+  static final int UNUSUAL = 1 << RuleFamily.MOST_SLOTS;
 
   /** What the arrays take for each match, with those of the sort and the table. */
   private static final int BYTES_PER_MATCH = 76;
@@ -24,10 +28,17 @@ final class MatchWindow {
   /** Whether a match is lost, late or otherwise not to be taken here, for any rule. */
   boolean[] isOdd = {};
 
-  /** The heads, with those of one entrance together so that their branches can be predicted. */
+  /** By head, a bit for each slot that its key's events have, and {@link #UNUSUAL}. */
+  int[] summaries = {};
+
+  /** The heads: first those of the keys that have one event, and each kind in rising order. */
   int[] heads = {};
 
+  int aloneCount;
   int headCount;
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  int touched;
 
   /** The positions of the key that was last {@linkplain #collect collected}. */
   int[] order = {};
@@ -51,7 +62,6 @@ final class MatchWindow {
   private boolean[] isHead = {};
 
   private int[] table = {};
-  private int[] starts = {};
 
   MatchWindow(Sources sources) {
     this.sources = sources;
@@ -71,7 +81,8 @@ final class MatchWindow {
     System.arraycopy(matches.timesNs, from, timesNs, size, to - from);
     System.arraycopy(matches.entrances, from, entrances, size, to - from);
     Arrays.fill(batchByMatch, size, size + to - from, batchCount);
-    for (int match = from; match < to; match++) {
+    Arrays.fill(isOdd, size, size + to - from, false);
+    for (int match = matches.hasFlags() ? from : to; match < to; match++) {
       isOdd[size + match - from] = matches.flags(match) != 0;
     }
     batches[batchCount] = matches;
@@ -89,72 +100,80 @@ final class MatchWindow {
     batchByMatch = Arrays.copyOf(batchByMatch, capacity);
     previous = new int[capacity];
     isHead = new boolean[capacity + 1];
-    heads = new int[capacity];
+    heads = new int[capacity + 1];
+    summaries = new int[capacity];
     order = sort.start(capacity);
   }
 
   /**
    * Links the matches of whole bindings by key, and lists the heads.
    *
-   * @param applying by entrance, the members that take its events in this pass
+   * @param summaryByEntrance what an event adds to its key's summary, or 0 to pass it over
    * @param parents is given the matches that lack a key
    */
-  void link(long[] applying, boolean[] isWhole, IntList parents) {
-    int shift = Long.numberOfLeadingZeros(2L * size + 1);
+  void link(int[] summaryByEntrance, boolean[] isParent, IntList parents) {
+    // An entry is a position plus one, below some more bits of its hash.
+    int shift = Long.numberOfLeadingZeros(size + size / 2 + 1);
     int mask = (int) (-1L >>> shift);
     table = table.length > mask ? table : new int[mask + 1];
     Arrays.fill(table, 0, mask + 1, 0);
     for (int position = 0; position < size; position++) {
-      int entrance = entrances[position];
-      if (applying[entrance] == 0 || !isWhole[entrance]) {
+      int summary = summaryByEntrance[entrances[position]];
+      if (summary == 0) {
         previous[position] = NONE;
         isHead[position + 1] = false;
-        if (applying[entrance] != 0) {
+        if (isParent[entrances[position]]) {
           parents.add(position);
         }
         continue;
       }
       long hash = hashes[position];
       int slot = (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> shift);
-      int last = table[slot];
-      while (last != 0 && hashes[last - 1] != hash) {
+      int tag = (int) hash & ~mask;
+      int entry = table[slot];
+      while (entry != 0 && ((entry & ~mask) != tag || hashes[(entry & mask) - 1] != hash)) {
         slot = (slot + 1) & mask;
-        last = table[slot];
+        entry = table[slot];
       }
-      table[slot] = position + 1;
+      int last = entry & mask;
+      table[slot] = tag | (position + 1);
       previous[position] = last - 1;
+      summaries[position] =
+          summary | (isOdd[position] ? UNUSUAL : 0) | (last == 0 ? 0 : summaries[last - 1]);
       isHead[last] = false;
       isHead[position + 1] = true;
     }
-    listHeads(2 * applying.length);
+    listHeads();
   }
 
-  private void listHeads(int kinds) {
-    starts = starts.length > kinds ? starts : new int[kinds + 1];
-    Arrays.fill(starts, 0, kinds + 1, 0);
-    int count = 0;
+  private void listHeads() {
+    int alone = 0;
+    int several = 0;
     for (int position = 0; position < size; position++) {
-      order[count] = position;
-      count += isHead[position + 1] ? 1 : 0;
+      int isListed = isHead[position + 1] ? 1 : 0;
+      int isFirst = previous[position] >>> 31;
+      heads[alone] = position;
+      order[several] = position;
+      alone += isListed & isFirst;
+      several += isListed & ~isFirst;
     }
-    for (int i = 0; i < count; i++) {
-      starts[kind(order[i]) + 1]++;
-    }
-    for (int kind = 1; kind < kinds; kind++) {
-      starts[kind] += starts[kind - 1];
-    }
-    for (int i = 0; i < count; i++) {
-      heads[starts[kind(order[i])]++] = order[i];
-    }
-    headCount = count;
+    System.arraycopy(order, 0, heads, alone, several);
+    aloneCount = alone;
+    headCount = alone + several;
   }
 
-  private int kind(int head) {
-    return 2 * entrances[head] + (previous[head] >>> 31);
-  }
-
-  boolean isAlone(int head) {
-    return previous[head] == NONE;
+  /** Brings the details and the events of some matches into the cache. */
+  void touch(int[] positions, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += batch(positions[i]).fieldsAt(match(positions[i])) + (int) timesNs[positions[i]];
+    }
+    for (int i = from; i < to; i++) {
+      BatchMatches batch = batch(positions[i]);
+      int match = match(positions[i]);
+      sum += batch.keyBytes(match)[batch.keyAt(match) + batch.keyLength(match)];
+    }
+    touched += sum;
   }
 
   /** Puts a key's positions in {@link #order} from an index on, and returns the index after. */
@@ -224,6 +243,19 @@ final class MatchWindow {
     return timesNs[position] + batch(position).lateNs(match(position));
   }
 
+  /** Counts by entrance the matches that are due, as the engine would. */
+  int[] countDue(PassTimes times, int entranceCount) {
+    int[] counts = new int[entranceCount];
+    for (int i = 0; i < batchCount; i++) {
+      BatchMatches batch = batches[i];
+      int to = batch.firstAfter(times.untilNs());
+      for (int match = batch.firstAfter(times.cutNs()); match < to; match++) {
+        counts[entrances[bases[i] + match]] += !batch.hasFlags() || batch.counts(match) ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+
   void addTo(EventBlock block, int position) {
     batch(position).addTo(block, match(position));
   }
@@ -236,6 +268,7 @@ final class MatchWindow {
     Arrays.fill(batches, 0, batchCount, null);
     batchCount = 0;
     size = 0;
+    aloneCount = 0;
     headCount = 0;
     mostEarlyNs = 0;
     mostLateNs = 0;

@@ -9,7 +9,10 @@ import java.util.function.Function;
 final class PassTerms {
   final Entrance[] entrances;
   final FamilyTerms[] families;
-  final boolean[] isWhole;
+  final boolean[] isParent;
+
+  /** What an entrance's event adds to its key's {@linkplain MatchWindow#summaries summary}. */
+  final int[] summaries;
 
   /** The members in the pass that take an entrance's events. */
   final long[] applying;
@@ -21,16 +24,21 @@ final class PassTerms {
     int count = all.entranceCount();
     entrances = new Entrance[count];
     families = new FamilyTerms[count];
-    isWhole = new boolean[count];
+    isParent = new boolean[count];
+    summaries = new int[count];
     applying = new long[count];
     wanting = new long[count];
     for (int id = 0; id < count; id++) {
       Entrance entrance = all.entrance(id);
       entrances[id] = entrance;
       families[id] = terms.apply(entrance.family);
-      isWhole[id] = entrance.isWhole();
       applying[id] = families[id].active & entrance.membersAt(timeNs);
       wanting[id] = families[id].wanting(entrance, applying[id]);
+      isParent[id] = applying[id] != 0 && !entrance.isWhole();
+      if (applying[id] != 0 && entrance.isWhole()) {
+        summaries[id] = 1 << entrance.slot | (wanting[id] != 0 ? MatchWindow.UNUSUAL : 0);
+        families[id].admit(entrance, applying[id]);
+      }
     }
   }
 

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and so not on which are here. A binding is handed over at its rule's cut, before any step that
  * the engine must see, and the engine then gets all of its events in and around the pass.
  *
- * <p>The rings and the engine have one cut. So a pass is first only {@linkplain KeySteps planned},
- * and is written once the engine has taken its part, which a race may stop short.
+ * <p>The rings and the engine have one cut. So if a race stops the engine short, the
+ * sieve {@linkplain UndoLog undoes} its own part of the pass, and takes it again up to there.
  */
 public final class Sieve implements PassFilter {
   /**
@@ -45,7 +45,7 @@ public final class Sieve implements PassFilter {
   final HandOvers handOvers;
   final BatchMatcher matcher;
   MatchWindow window;
-  PlannedRows planned;
+  UndoLog undoLog;
 
   /** How many rows one rule may hand over for one cause in one pass. */
   int rowsPerPass = Integer.MAX_VALUE;
@@ -70,7 +70,7 @@ public final class Sieve implements PassFilter {
     this.handOvers = new HandOvers(engine, rings);
     this.matcher = new BatchMatcher(rings.families(), engine.range(), engine.sources());
     this.window = new MatchWindow(engine.sources());
-    this.planned = new PlannedRows(rings);
+    this.undoLog = new UndoLog();
   }
 
   public RingStore rings() {
@@ -103,7 +103,7 @@ public final class Sieve implements PassFilter {
 
   /** Returns the size of the working arrays. */
   public long bytes() {
-    return window.bytes() + planned.bytes();
+    return window.bytes() + undoLog.bytes();
   }
 
   @Override
@@ -120,7 +120,7 @@ public final class Sieve implements PassFilter {
     window.clear();
     if (smallPasses == SMALL_PASSES) {
       window = new MatchWindow(engine.sources());
-      planned = new PlannedRows(rings);
+      undoLog = new UndoLog();
     }
     rings.tidy();
     return untilNs;

@@ -140,13 +140,13 @@ final class SievePass {
     families.forEach(terms -> handOverDue(terms, times));
     PassTerms terms = new PassTerms(rings.families(), sieve::terms, times.untilNs());
     IntList parents = new IntList();
-    window.link(terms.applying, terms.isWhole, parents);
+    window.link(terms.summaries, terms.isParent, parents);
     handOverChildren(parents, terms);
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
     families.forEach(FamilyTerms::readCuts);
-    KeySteps steps = new KeySteps(rings, window, sieve.planned, terms, times, number);
-    steps.plan();
+    KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
+    new KeyScan(rings, window, steps).run();
     for (int i = 0; i < parents.size(); i++) {
       int entrance = window.entrances[parents.get(i)];
       steps.forwarded.add(parents.get(i), terms.families[entrance], terms.applying[entrance]);
@@ -161,8 +161,8 @@ final class SievePass {
     });
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
-    if (behind.isEmpty()) {
-      sieve.planned.commit(window);
+    if (!behind.isEmpty()) {
+      sieve.undoLog.undo(rings, window);
     }
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
@@ -170,7 +170,7 @@ final class SievePass {
       }
       advance(rules, times.endingAt(timeNs), terms, groups);
     });
-    sieve.planned.clear();
+    sieve.undoLog.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
       takeBack(steps, terms);
     }
@@ -282,10 +282,7 @@ final class SievePass {
   /** Moves the rings' cuts, and counts the matches that the engine has not. */
   private void advance(
       BitSet rules, PassTimes times, PassTerms terms, Map<IntList, BitSet> groups) {
-    int[] byEntrance = new int[terms.entrances.length];
-    for (int position = 0; position < window.size; position++) {
-      byEntrance[window.entrances[position]] += counts(position, times) ? 1 : 0;
-    }
+    int[] byEntrance = window.countDue(times, terms.entrances.length);
     long[] matches = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {

@@ -1,0 +1,59 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.rings.RingStore;
+import java.util.Arrays;
+
+/** The rows that a pass has changed, as they were at the cut. */
+final class UndoLog {
+  /** For each row its shape's ID above its key's head, and then its words. */
+  private long[] images = new long[256];
+
+  private int used;
+  private int offered;
+
+  /** Copies a row that may be about to change. It counts only if it is {@linkplain #keep kept}. */
+  void offer(int head, RowImage row) {
+    int words = 2 * row.shape.stamps + row.shape.numbers;
+    if (used + words >= images.length) {
+      images = Arrays.copyOf(images, 2 * (used + words));
+    }
+    images[used] = (long) row.shape.id << Integer.SIZE | head;
+    for (int word = 0; word < words; word++) {
+      images[used + 1 + word] = row.words[word];
+    }
+    offered = used + 1 + words;
+  }
+
+  void keep() {
+    used = offered;
+  }
+
+  /** Puts every row back. */
+  void undo(RingStore rings, MatchWindow window) {
+    RowImage row = new RowImage();
+    for (int at = 0, words; at < used; at += 1 + words) {
+      int head = (int) images[at];
+      row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
+      words = 2 * row.shape.stamps + row.shape.numbers;
+      System.arraycopy(images, at + 1, row.words, 0, words);
+      BatchMatches batch = window.batch(head);
+      int match = window.match(head);
+      long hash = window.hashes[head];
+      byte[] key = batch.keyBytes(match);
+      int length = batch.keyLength(match);
+      long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
+      rings.put(hash, place, key, batch.keyAt(match), length, row);
+    }
+    clear();
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * images.length;
+  }
+
+  void clear() {
+    used = 0;
+  }
+}
