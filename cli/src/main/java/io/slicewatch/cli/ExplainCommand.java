@@ -1,5 +1,8 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.engine.paths.Families;
+import io.slicewatch.engine.paths.Obstacles;
+import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rows.Footprint;
 import io.slicewatch.rules.Diagram;
 import io.slicewatch.rules.RuleSet;
@@ -12,6 +15,7 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -40,16 +44,17 @@ final class ExplainCommand implements Callable<Integer> {
           ("there is no rule '" + only + "'. " + Spelling.suggest(only, names, "")).strip());
     }
     StringJoiner out = new StringJoiner("\n");
-    for (RuleVersion rule : Program.of(rules).rules()) {
+    Families families = new Families(Program.of(rules));
+    for (RuleVersion rule : families.program().rules()) {
       if (only == null || only.equals(rule.name())) {
-        out.add(explain(rule));
+        out.add(explain(rule, families));
       }
     }
     Terminal.print(out.toString());
     return 0;
   }
 
-  private static String explain(RuleVersion version) {
+  private static String explain(RuleVersion version, Families families) {
     Rule rule = version.rule();
     StringBuilder out = new StringBuilder("## ").append(rule.name()).append("\n\n");
     if (!rule.info().about().isEmpty()) {
@@ -68,9 +73,26 @@ final class ExplainCommand implements Callable<Integer> {
       out.append("- An instance for each ").append(names(rule, level)).append(" takes about ");
       out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
     }
+    sieve(version, families).forEach(line -> out.append("- ").append(line).append(".\n"));
     out.append("- Version ").append(version.version()).append(".\n");
     Warnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));
     return out.toString();
+  }
+
+  private static List<String> sieve(RuleVersion version, Families families) {
+    RuleFamily family = families.of(version.index());
+    if (family == null) {
+      return List.of("The sieve takes none of its steps, since " + families.whyNot(version.index()));
+    }
+    int others = family.size() - 1;
+    String other = family.rule(families.member(version.index()) == 0 ? others : 0).name();
+    String company = others > 1 ? "%s and %d more".formatted(other, others - 1) : other;
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "The sieve can take its steps that do not fail"
+            + (others == 0 ? "" : ", in one row with " + company));
+    Obstacles.ofSteps(version.written()).forEach(step -> lines.add("The engine takes " + step));
+    return lines;
   }
 
   private static String destination(Route route) {

@@ -3,12 +3,14 @@ package io.slicewatch.engine.paths;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,40 @@ public final class Obstacles {
       }
     }
     return null;
+  }
+
+  /**
+   * Lists the steps that the sieve leaves to the engine in a rule that it otherwise takes, each
+   * with its reason. Those that fail are left out, since only the engine gives verdicts.
+   */
+  public static List<String> ofSteps(Rule rule) {
+    Set<String> steps = new LinkedHashSet<>();
+    for (Trigger trigger : rule.triggers()) {
+      int lacking = rule.fullMask() & ~rule.mask(trigger);
+      if (lacking != 0) {
+        String keys = String.join(" or ", rule.parameters(lacking));
+        steps.add("%s, since it names no %s".formatted(trigger.event(), keys));
+      }
+    }
+    for (State state : rule.states()) {
+      for (Transition line : state.on()) {
+        String reason = ofLine(line);
+        for (Trigger trigger : reason == null ? List.<Trigger>of() : line.triggers()) {
+          steps.add("%s in %s, since %s".formatted(trigger.event(), state.name(), reason));
+        }
+      }
+      if (state.after().stream().anyMatch(Obstacles::isBusyTimer)) {
+        steps.add("the deadline of %s, since it does more than end".formatted(state.name()));
+      }
+    }
+    return List.copyOf(steps);
+  }
+
+  private static boolean isBusyTimer(Transition line) {
+    return line.failure() == null
+        && (line.target() != Transition.DONE
+            || line.guard() != null
+            || !line.assignments().isEmpty());
   }
 
   /** Returns why the sieve cannot even try a line, or null if it can. */

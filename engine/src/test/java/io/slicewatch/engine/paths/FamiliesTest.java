@@ -160,6 +160,27 @@ class FamiliesTest {
         .containsExactly(1L, 0L, 0L, 1L);
   }
 
+  @Test
+  void theStepsThatAreLeftToTheEngineAreListedWithReasons() {
+    RuleFamily family =
+        start(
+            """
+            rule r per account, id {
+              state start { on open -> a }
+              state a { on shut if time > 5 -> done  on close -> b  after 1s -> b }
+              state b { after 1s fail "late" -> done }
+            }
+            """);
+
+    assertThat(Obstacles.ofSteps(family.rule(0).written()))
+        .containsExactly(
+            "close, since it names no id",
+            "shut in a, since it reads the time, which is only known within a bound",
+            "the deadline of a, since it does more than end");
+    assertThat(step("open", 1, 1)).isZero();
+    assertThat(step("shut", 1, 1)).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
