@@ -21,6 +21,10 @@ final class KeySymbols {
   private static final long UUID_DASHES = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
   private static final byte[] SYMBOLS = new byte[256];
 
+
+  /** The top two bits of each of five symbols, which no hex digit has. */
+  private static final int ABOVE_HEX_IN_FIVE = 0xC30C_30C0;
+
   private static final long ONES = 0x0101010101010101L;
   private static final long TOPS = 0x8080808080808080L;
 
@@ -83,11 +87,13 @@ final class KeySymbols {
 
   /** Returns whether a key in the six-bit form has clean padding and fits no earlier form. */
   static boolean isCanonicalWord(byte[] packed, int offset, int length) {
-    if (!isPaddedWithZeros(packed, offset, length, 6)
-        || (length == UUID_CHARS
-            && (isUuid(packed, offset, 10) || isUuid(packed, offset, UPPER_A)))) {
-      return false;
-    }
+    return isPaddedWithZeros(packed, offset, length, 6)
+        && (length != UUID_CHARS || !(isUuid(packed, offset, 10) || isUuid(packed, offset, UPPER_A)))
+        && ((length >= 5 && (BigEndian.getInt(packed, offset) & ABOVE_HEX_IN_FIVE) != 0)
+            || hasSymbolAboveHex(packed, offset, length));
+  }
+
+  private static boolean hasSymbolAboveHex(byte[] packed, int offset, int length) {
     for (int i = 0; i < length; i++) {
       if (symbolAt(packed, offset, i, 6) >= 16) {
         return true;
