@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
@@ -7,57 +8,32 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.order.KeyPlan.KeyField;
+import io.slicewatch.engine.order.KeyPlan.KeyPlaces;
+import io.slicewatch.engine.order.KeyPlan.Way;
 import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Values;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the {@link BatchMatches} of one engine's families and range, for one thread. */
 public final class BatchMatcher {
-  /**
-   * Where an entrance's keys are among the cells of a {@linkplain EventType#decode decoded} event.
-   */
-  private static final class KeyCells {
-    final Entrance entrance;
-    final int[] keys;
-    final int[] ofFirstParent;
+  private static final int OUTSIDE = -1;
+  private static final int NOT_ACCEPTED = EventBlock.LOST | EventBlock.LATE;
+  private static final byte[] GRADE_BY_PACKED_BOUND =
+      new byte[PackedBounds.pack((int) Protocol.MAX_ERROR_NS) + 1];
 
-    /** That of the key whose hash gives the top half of the position, or -1 if none does. */
-    final int leading;
-
-    /** Whether the keys follow one another in the event. */
-    final boolean areAdjacent;
-
-    KeyCells(Entrance entrance) {
-      Route route = entrance.anyRoute();
-      int[] parents = entrance.family.parentMasks();
-      this.entrance = entrance;
-      this.keys = cells(route, entrance.mask);
-      this.ofFirstParent = cells(route, entrance.isWhole() && parents.length > 0 ? parents[0] : 0);
-      this.leading =
-          route.leadingFields().length == 0 ? -1 : EventType.FIELD_CELLS * route.leadingFields()[0];
-      this.areAdjacent =
-          keys.length > 0
-              && IntStream.range(0, keys.length)
-                  .allMatch(i -> keys[i] == keys[0] + i * EventType.FIELD_CELLS);
-    }
-
-    private static int[] cells(Route route, int mask) {
-      return IntStream.range(0, Integer.SIZE)
-          .filter(parameter -> (mask >>> parameter & 1) != 0)
-          .map(parameter -> EventType.FIELD_CELLS * route.fieldOf(parameter))
-          .toArray();
+  static {
+    for (int packed = 0; packed < GRADE_BY_PACKED_BOUND.length; packed++) {
+      GRADE_BY_PACKED_BOUND[packed] = (byte) ErrorGrade.of(PackedBounds.unpack(packed));
     }
   }
-
-  private record TypeKeys(EventType type, KeyCells[] entrances) {}
-
-  private static final int OUTSIDE = -1;
 
   final Families families;
   final ByteWriter joinedKeys = new ByteWriter(0);
@@ -67,8 +43,12 @@ public final class BatchMatcher {
   long[] details = {};
   int count;
 
+  /** The flags that any match has. */
+  int allFlags;
+
   private final PositionRange range;
   private final Sources sources;
+  private final Hasher64 hasher;
   private final Unpacked events = new Unpacked();
 
   /** The top halves of the range's first position, and of its last less that. */
@@ -80,8 +60,12 @@ public final class BatchMatcher {
   private final boolean splitsAKey;
 
   private Program program;
-  private @Nullable TypeKeys[] keysByType;
-  private long[] cells = {};
+  private @Nullable KeyPlan[] planByType;
+
+  /** By {@linkplain KeyPlan place}: a key's hash, and where it starts above where it ends. */
+  private long[] keyHashes = {};
+
+  private long[] keySpans = {};
   private long[] hashByField = {};
 
   public BatchMatcher(Families families, PositionRange range, Sources sources) {
@@ -92,7 +76,8 @@ public final class BatchMatcher {
     this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
     this.splitsAKey = (int) range.first() != 0 || (int) range.last() != -1;
     this.program = families.program();
-    this.keysByType = new TypeKeys[program.types().size()];
+    this.hasher = program.keyHasher();
+    this.planByType = new KeyPlan[program.types().size()];
   }
 
   /** Tells whether this would find the same matches again. */
@@ -105,59 +90,86 @@ public final class BatchMatcher {
   BatchMatches match(Batch batch) {
     if (program != families.program()) {
       program = families.program();
-      keysByType = new TypeKeys[program.types().size()];
+      planByType = new KeyPlan[program.types().size()];
     }
     count = 0;
+    allFlags = 0;
     joinedKeys.clear();
     batch.unpack(0, batch.count, events);
     for (int event = 0; event < batch.count; event++) {
-      TypeKeys type = keysByType[(int) events.types[event]];
-      type = type != null ? type : addType((int) events.types[event]);
-      if (type.entrances.length != 0) {
-        matchEvent(type, batch.bytes, event);
-      }
+      KeyPlan plan = planByType[(int) events.types[event]];
+      matchEvent(plan != null ? plan : addPlan((int) events.types[event]), batch.bytes, event);
     }
     events.clear();
     return new BatchMatches(batch, this);
   }
 
-  private TypeKeys addType(int index) {
-    EventType type = program.type(index);
-    KeyCells[] keys =
-        Arrays.stream(families.entrances(index)).map(KeyCells::new).toArray(KeyCells[]::new);
-    cells = new long[Math.max(cells.length, type.usedCells())];
-    hashByField = new long[Math.max(hashByField.length, type.fieldTypes().length)];
-    TypeKeys added = new TypeKeys(type, keys);
-    keysByType[index] = added;
-    return added;
+  private KeyPlan addPlan(int type) {
+    FieldType[] fields = program.type(type).fieldTypes();
+    if (keyHashes.length <= fields.length) {
+      keyHashes = new long[fields.length + 1];
+      keySpans = new long[fields.length + 1];
+      hashByField = new long[fields.length];
+    }
+    KeyPlan plan = new KeyPlan(fields, families.entrances(type));
+    planByType[type] = plan;
+    return plan;
   }
 
-  private void matchEvent(TypeKeys type, byte[] bytes, int event) {
-    if (count + type.entrances.length > hashes.length) {
-      grow(2 * (count + type.entrances.length));
+  private void matchEvent(KeyPlan plan, byte[] bytes, int event) {
+    if (count + plan.ways > hashes.length) {
+      grow(2 * (count + plan.ways));
+    }
+    int flags = (int) events.flags[event];
+    int fieldsAt = events.rowStart(event) + EventRow.fieldsOffset(flags);
+    long[] keyHashes = this.keyHashes;
+    int at = fieldsAt;
+    for (KeyField field = plan.firstField; field != null; field = field.next()) {
+      at = field.before() == null ? at : skip(field.before(), bytes, at, flags);
+      int length = Keys.length(bytes, at);
+      keyHashes[field.place()] = hasher.hashBytesToLong(bytes, at, length);
+      keySpans[field.place()] = (long) at << Integer.SIZE | (at + length);
+      at += length;
     }
     long timeNs = events.timesNs[event];
-    int flags = (int) events.flags[event];
-    boolean isAccepted = (flags & (EventBlock.LOST | EventBlock.LATE)) == 0;
-    int fieldsAt = events.rowStart(event) + EventRow.fieldsOffset(flags);
-    int grade = ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
-    type.type.decode(bytes, fieldsAt, !isAccepted, program, cells, 0);
-    for (KeyCells keys : type.entrances) {
-      Entrance entrance = keys.entrance;
-      int place = keys.leading < 0 ? placeExactly(entrance, event) : place(keys, event);
-      if (place == OUTSIDE || (isAccepted && entrance.membersAt(timeNs) == 0)) {
+    int source = (int) events.sources[event];
+    int grade = grade(event, flags);
+    for (Way way = plan.firstWay; way != null; ) {
+      long top = way.leading == 0 ? 0 : (keyHashes[way.leading] >>> Integer.SIZE) - firstTop;
+      if (Long.compareUnsigned(top, topSpan) > 0) {
+        way = way.nextLeading;
         continue;
       }
-      int match = count++;
-      int origin = RowImage.origin((int) events.sources[event], grade, entrance.slot);
-      hashes[match] = hash(keys.keys) ^ entrance.family.salt;
-      timesNs[match] = timeNs;
-      entrances[match] = entrance.id;
-      int at = match * BatchMatches.WORDS;
-      details[at + BatchMatches.KEYS] = locate(keys, bytes, fieldsAt) | flags | place;
-      details[at + BatchMatches.FIELDS] = halves(fieldsAt, origin);
-      details[at + BatchMatches.EVENT] = halves(event, (int) hash(keys.ofFirstParent));
+      int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
+      if (place != OUTSIDE && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
+        int match = count++;
+        allFlags |= flags | place;
+        hashes[match] = hash(way.keys, keyHashes) ^ way.salt;
+        timesNs[match] = timeNs;
+        entrances[match] = way.id;
+        int words = match * BatchMatches.WORDS;
+        long[] into = details;
+        into[words + BatchMatches.EVENT] = halves(event, (int) hash(way.firstParent, keyHashes));
+        into[words + BatchMatches.FIELDS] = halves(fieldsAt, RowImage.origin(source, grade, way.slot));
+        into[words + BatchMatches.KEYS] = locate(way, bytes) | flags | place;
+      }
+      way = way.next;
     }
+  }
+
+  /** An event that was not accepted has only its keys. */
+  private static int skip(FieldType[] fields, byte[] bytes, int offset, int flags) {
+    int at = offset;
+    for (FieldType type : fields) {
+      at += type == FieldType.KEY || (flags & NOT_ACCEPTED) == 0 ? Values.length(type, bytes, at) : 0;
+    }
+    return at;
+  }
+
+  private int grade(int event, int flags) {
+    return (flags & Batch.ODD_BOUNDS) == 0
+        ? GRADE_BY_PACKED_BOUND[Math.max((int) events.early[event], (int) events.late[event])]
+        : ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
   }
 
   private static long halves(int high, int low) {
@@ -165,18 +177,10 @@ public final class BatchMatcher {
   }
 
   /** Returns 0, {@link #OUTSIDE} or {@link BatchMatches#ELSEWHERE}. */
-  private int place(KeyCells keys, int event) {
-    long top = (cells[keys.leading + 1] >>> Integer.SIZE) - firstTop;
-    if (Long.compareUnsigned(top, topSpan) > 0) {
-      return OUTSIDE;
-    }
-    return splitsAKey && (top == 0 || top == topSpan) ? placeExactly(keys.entrance, event) : 0;
-  }
-
-  private int placeExactly(Entrance entrance, int event) {
-    Route route = entrance.anyRoute();
+  private int placeExactly(Way way, int event) {
+    Route route = way.entrance.anyRoute();
     for (int field : route.leadingFields()) {
-      hashByField[field] = cells[EventType.FIELD_CELLS * field + 1];
+      hashByField[field] = keyHashes[field + 1];
     }
     long first = route.firstPosition(hashByField, 0);
     if (!range.overlaps(first, route.lastOfBinding(first))) {
@@ -189,26 +193,35 @@ public final class BatchMatcher {
     return range.contains(route.firstPosition(hashByField, eventHash)) ? 0 : BatchMatches.ELSEWHERE;
   }
 
-  private long hash(int[] keys) {
+  private static long hash(KeyPlaces keys, long[] keyHashes) {
+    return keys.areFew()
+        ? Binding.combine(keyHashes[keys.former()], keyHashes[keys.last()])
+        : hashOfMany(keys, keyHashes);
+  }
+
+  private static long hashOfMany(KeyPlaces keys, long[] keyHashes) {
     long hash = 0;
-    for (int cell : keys) {
-      hash = Binding.combine(hash, cells[cell + 1]);
+    for (int place : keys.all()) {
+      hash = Binding.combine(hash, keyHashes[place]);
     }
     return hash;
   }
 
   /** Returns the word {@link BatchMatches#KEYS}, less the event's flags. */
-  private long locate(KeyCells keys, byte[] bytes, int fieldsAt) {
-    if (keys.areAdjacent) {
-      long last = cells[keys.keys[keys.keys.length - 1]];
-      int start = (int) (cells[keys.keys[0]] >>> Integer.SIZE);
-      int length = (int) (last >>> Integer.SIZE) + (int) last - start;
-      return halves(fieldsAt + start, length << BatchMatches.KEY_LENGTH_SHIFT);
+  private long locate(Way way, byte[] bytes) {
+    if (way.start == 0) {
+      return join(way.keys, bytes);
     }
+    int start = (int) (keySpans[way.start] >>> Integer.SIZE);
+    int length = (int) keySpans[way.keys.last()] - start;
+    return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT);
+  }
+
+  private long join(KeyPlaces keys, byte[] bytes) {
     int start = joinedKeys.size();
-    for (int cell : keys.keys) {
-      joinedKeys.writeRaw(
-          bytes, fieldsAt + (int) (cells[cell] >>> Integer.SIZE), (int) cells[cell]);
+    for (int place : keys.all()) {
+      int at = (int) (keySpans[place] >>> Integer.SIZE);
+      joinedKeys.writeRaw(bytes, at, (int) keySpans[place] - at);
     }
     int length = joinedKeys.size() - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT | BatchMatches.JOINED);

@@ -50,6 +50,7 @@ public final class BatchMatches {
   private final byte[] bytes;
   private final long[] details;
   private final byte[] joinedKeys;
+  private final int allFlags;
 
   /** Copies what a matcher has just found in a batch. */
   BatchMatches(Batch batch, BatchMatcher found) {
@@ -58,6 +59,7 @@ public final class BatchMatches {
     this.batch = batch;
     this.bytes = batch.bytes;
     this.count = found.count;
+    this.allFlags = found.allFlags;
     this.hashes = Arrays.copyOf(found.hashes, count);
     this.timesNs = Arrays.copyOf(found.timesNs, count);
     this.entrances = Arrays.copyOf(found.entrances, count);
@@ -116,6 +118,11 @@ public final class BatchMatches {
   /** Returns {@link EventBlock#LOST} and {@link EventBlock#LATE} as bits. */
   public int flags(int match) {
     return (int) details[match * WORDS + KEYS] & (EventBlock.LOST | EventBlock.LATE);
+  }
+
+  /** Whether every match has no {@link #flags} and {@link #counts}, as in nearly every batch. */
+  public boolean areAllPlain() {
+    return (allFlags & (EventBlock.LOST | EventBlock.LATE | ELSEWHERE)) == 0;
   }
 
   /** Whether the engine would count it, which for a reader only one range does. */

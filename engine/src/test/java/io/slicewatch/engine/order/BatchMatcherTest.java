@@ -52,7 +52,7 @@ class BatchMatcherTest {
       assertThat(batch.matches(matcher)).isSameAs(matches);
       assertThat(found(matches, families))
           .as(given.text)
-          .isEqualTo(expected(events, families, range, sources));
+          .containsExactlyInAnyOrderElementsOf(expected(events, families, range, sources));
       matchCount += matches.count;
     }
   }
@@ -108,6 +108,8 @@ class BatchMatcherTest {
       for (int i = 0; entrance.isWhole() && i < entrance.family.parentMasks().length; i++) {
         parents.add(matches.parentHash(match, i));
       }
+      boolean isPlain = matches.flags(match) == 0 && matches.counts(match);
+      assertThat(isPlain || !matches.areAllPlain()).isTrue();
       assertThat(matches.firstAfter(matches.timesNs[match] - 1)).isLessThanOrEqualTo(match);
       assertThat(matches.firstAfter(matches.timesNs[match])).isGreaterThan(match);
       all.add(

@@ -1,0 +1,111 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.FieldType;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which fields of one event type a {@link BatchMatcher} hashes, and what each entrance makes of
+ * them. Both are linked lists, since the compiler's loops over arrays cost more than the two or
+ * three turns that these take.
+ *
+ * <p>Field f has <em>place</em> f + 1 in the matcher's arrays. Place 0 has a hash of 0, which
+ * combines with any other to give that one.
+ */
+final class KeyPlan {
+  /** A field that some entrance binds, and the fields between the last such field and it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record KeyField(int place, FieldType @Nullable [] before, @Nullable KeyField next) {}
+
+  /** The places of some keys. Up to two are also spelled out, with place 0 for each that is not. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record KeyPlaces(int[] all, boolean areFew, int former, int last) {
+    static KeyPlaces of(Route route, int mask) {
+      int[] all =
+          IntStream.range(0, Integer.SIZE)
+              .filter(parameter -> (mask >>> parameter & 1) != 0)
+              .map(parameter -> route.fieldOf(parameter) + 1)
+              .toArray();
+      int count = all.length;
+      return new KeyPlaces(
+          all, count <= 2, count < 2 ? 0 : all[count - 2], count < 1 ? 0 : all[count - 1]);
+    }
+  }
+
+  /** An entrance, with all that a match needs of it laid out flat. */
+  static final class Way {
+    final Entrance entrance;
+    final int id;
+    final int slot;
+    final long salt;
+    final KeyPlaces keys;
+    final KeyPlaces firstParent;
+
+    /** The place of the first key if the others follow it in the event, and otherwise 0. */
+    final int start;
+
+    /** The place of the key whose hash gives the top half of the position, or 0 if none does. */
+    final int leading;
+
+    final @Nullable Way next;
+
+    /** The next with another leading key, so that one test of a key turns several away. */
+    final @Nullable Way nextLeading;
+
+    Way(Entrance entrance, @Nullable Way next) {
+      Route route = entrance.anyRoute();
+      int[] parents = entrance.family.parentMasks();
+      this.entrance = entrance;
+      this.id = entrance.id;
+      this.slot = entrance.slot;
+      this.salt = entrance.family.salt;
+      this.keys = KeyPlaces.of(route, entrance.mask);
+      this.firstParent =
+          KeyPlaces.of(route, entrance.isWhole() && parents.length > 0 ? parents[0] : 0);
+      int[] all = keys.all;
+      boolean areAdjacent = IntStream.range(0, all.length).allMatch(i -> all[i] == all[0] + i);
+      this.start = areAdjacent && all.length > 0 ? all[0] : 0;
+      this.leading = leading(entrance);
+      this.next = next;
+      this.nextLeading = next != null && next.leading == leading ? next.nextLeading : next;
+    }
+
+    private static int leading(Entrance entrance) {
+      int[] fields = entrance.anyRoute().leadingFields();
+      return fields.length == 0 ? 0 : fields[0] + 1;
+    }
+  }
+
+  final @Nullable KeyField firstField;
+  final @Nullable Way firstWay;
+  final int ways;
+
+  KeyPlan(FieldType[] types, Entrance[] entrances) {
+    Entrance[] sorted = entrances.clone();
+    Arrays.sort(sorted, Comparator.comparingInt(Way::leading));
+    boolean[] isBound = new boolean[types.length + 1];
+    Way way = null;
+    for (int i = sorted.length - 1; i >= 0; i--) {
+      way = new Way(sorted[i], way);
+      Arrays.stream(way.keys.all).forEach(place -> isBound[place] = true);
+    }
+    KeyField field = null;
+    for (int place = types.length; place > 0; place--) {
+      if (isBound[place]) {
+        int from = place - 1;
+        while (from > 0 && !isBound[from]) {
+          from--;
+        }
+        FieldType[] before = Arrays.copyOfRange(types, from, place - 1);
+        field = new KeyField(place, before.length == 0 ? null : before, field);
+      }
+    }
+    this.firstField = field;
+    this.firstWay = way;
+    this.ways = sorted.length;
+  }
+}
