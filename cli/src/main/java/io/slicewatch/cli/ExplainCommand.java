@@ -82,7 +82,8 @@ final class ExplainCommand implements Callable<Integer> {
   private static List<String> sieve(RuleVersion version, Families families) {
     RuleFamily family = families.of(version.index());
     if (family == null) {
-      return List.of("The sieve takes none of its steps, since " + families.whyNot(version.index()));
+      return List.of(
+          "The sieve takes none of its steps, since " + families.whyNot(version.index()));
     }
     int others = family.size() - 1;
     String other = family.rule(families.member(version.index()) == 0 ? others : 0).name();

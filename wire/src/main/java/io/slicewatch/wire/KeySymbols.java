@@ -21,7 +21,6 @@ final class KeySymbols {
   private static final long UUID_DASHES = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
   private static final byte[] SYMBOLS = new byte[256];
 
-
   /** The top two bits of each of five symbols, which no hex digit has. */
   private static final int ABOVE_HEX_IN_FIVE = 0xC30C_30C0;
 
@@ -88,7 +87,8 @@ final class KeySymbols {
   /** Returns whether a key in the six-bit form has clean padding and fits no earlier form. */
   static boolean isCanonicalWord(byte[] packed, int offset, int length) {
     return isPaddedWithZeros(packed, offset, length, 6)
-        && (length != UUID_CHARS || !(isUuid(packed, offset, 10) || isUuid(packed, offset, UPPER_A)))
+        && (length != UUID_CHARS
+            || !(isUuid(packed, offset, 10) || isUuid(packed, offset, UPPER_A)))
         && ((length >= 5 && (BigEndian.getInt(packed, offset) & ABOVE_HEX_IN_FIVE) != 0)
             || hasSymbolAboveHex(packed, offset, length));
   }

@@ -141,7 +141,8 @@ public final class BatchMatcher {
         continue;
       }
       int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
-      if (place != OUTSIDE && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
+      if (place != OUTSIDE
+          && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
         int match = count++;
         allFlags |= flags | place;
         hashes[match] = hash(way.keys, keyHashes) ^ way.salt;
@@ -150,7 +151,8 @@ public final class BatchMatcher {
         int words = match * BatchMatches.WORDS;
         long[] into = details;
         into[words + BatchMatches.EVENT] = halves(event, (int) hash(way.firstParent, keyHashes));
-        into[words + BatchMatches.FIELDS] = halves(fieldsAt, RowImage.origin(source, grade, way.slot));
+        into[words + BatchMatches.FIELDS] =
+            halves(fieldsAt, RowImage.origin(source, grade, way.slot));
         into[words + BatchMatches.KEYS] = locate(way, bytes) | flags | place;
       }
       way = way.next;
@@ -161,7 +163,8 @@ public final class BatchMatcher {
   private static int skip(FieldType[] fields, byte[] bytes, int offset, int flags) {
     int at = offset;
     for (FieldType type : fields) {
-      at += type == FieldType.KEY || (flags & NOT_ACCEPTED) == 0 ? Values.length(type, bytes, at) : 0;
+      at +=
+          type == FieldType.KEY || (flags & NOT_ACCEPTED) == 0 ? Values.length(type, bytes, at) : 0;
     }
     return at;
   }
