@@ -50,7 +50,7 @@ public final class BatchMatches {
   private final byte[] bytes;
   private final long[] details;
   private final byte[] joinedKeys;
-  private final boolean hasFlags;
+  private final int allFlags;
 
   /** Copies what a matcher has just found in a batch. */
   BatchMatches(Batch batch, BatchMatcher found) {
@@ -59,7 +59,7 @@ public final class BatchMatches {
     this.batch = batch;
     this.bytes = batch.bytes;
     this.count = found.count;
-    this.hasFlags = (found.allFlags & (EventBlock.LOST | EventBlock.LATE | ELSEWHERE)) != 0;
+    this.allFlags = found.allFlags;
     this.hashes = Arrays.copyOf(found.hashes, count);
     this.timesNs = Arrays.copyOf(found.timesNs, count);
     this.entrances = Arrays.copyOf(found.entrances, count);
@@ -120,9 +120,9 @@ public final class BatchMatches {
     return (int) details[match * WORDS + KEYS] & (EventBlock.LOST | EventBlock.LATE);
   }
 
-  /** Returns false only if no match has {@link #flags}, and every one {@link #counts}. */
-  public boolean hasFlags() {
-    return hasFlags;
+  /** Whether every match has no {@link #flags} and {@link #counts}, as in nearly every batch. */
+  public boolean areAllPlain() {
+    return (allFlags & (EventBlock.LOST | EventBlock.LATE | ELSEWHERE)) == 0;
   }
 
   /** Whether the engine would count it, which for a reader only one range does. */

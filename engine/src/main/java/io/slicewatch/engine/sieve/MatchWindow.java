@@ -82,7 +82,7 @@ final class MatchWindow {
     System.arraycopy(matches.entrances, from, entrances, size, to - from);
     Arrays.fill(batchByMatch, size, size + to - from, batchCount);
     Arrays.fill(isOdd, size, size + to - from, false);
-    for (int match = matches.hasFlags() ? from : to; match < to; match++) {
+    for (int match = matches.areAllPlain() ? to : from; match < to; match++) {
       isOdd[size + match - from] = matches.flags(match) != 0;
     }
     batches[batchCount] = matches;
@@ -250,7 +250,7 @@ final class MatchWindow {
       BatchMatches batch = batches[i];
       int to = batch.firstAfter(times.untilNs());
       for (int match = batch.firstAfter(times.cutNs()); match < to; match++) {
-        counts[entrances[bases[i] + match]] += !batch.hasFlags() || batch.counts(match) ? 1 : 0;
+        counts[entrances[bases[i] + match]] += batch.areAllPlain() || batch.counts(match) ? 1 : 0;
       }
     }
     return counts;
