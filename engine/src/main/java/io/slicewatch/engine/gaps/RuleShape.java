@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What reasoning about gaps needs to know of a rule's text. */
-final class RuleShape {
+public final class RuleShape {
   /** A time by which everything that can happen to an instance may have. */
   private static final long FAR_NS = Long.MAX_VALUE / 2;
 
@@ -82,7 +82,7 @@ final class RuleShape {
   private final Map<Boolean, States> states = new HashMap<>();
   private final Map<Integer, Long> lifeAfterPartNs = new HashMap<>();
 
-  RuleShape(RuleVersion version) {
+  public RuleShape(RuleVersion version) {
     Rule rule = version.rule();
     this.version = version;
     this.levels = version.levels();
@@ -359,7 +359,7 @@ final class RuleShape {
   }
 
   /** Does the same if it has no more events, but for those that lack a parameter. */
-  long quietLifetimeNs() {
+  public long quietLifetimeNs() {
     return quietLifetimeNs;
   }
 

@@ -120,9 +120,20 @@ public final class SpillingMap {
     fetchContaining(event);
     if (archived == 0) {
       near.forEachContaining(event, visitor);
+    } else {
+      // A visitor that only reads may yet bring back a page, and so change the near map.
+      changeEachContaining(event, visitor);
+    }
+  }
+
+  /** Does the same for a visitor that may change the map. */
+  public void changeEachContaining(Binding event, Consumer<Binding> visitor) {
+    fetchContaining(event);
+    List<Binding> few = new ArrayList<>(1);
+    if (!near.anyContaining(event, binding -> few.add(binding) && few.size() > 1)) {
+      few.forEach(visitor);
       return;
     }
-    // A visitor that only reads may yet bring back a page, and so change the near map.
     BindingMap found = near.newScratch();
     near.forEachContaining(event, binding -> found.put(binding, new byte[0], 0));
     found.forEach((binding, _, _) -> visitor.accept(binding));
@@ -149,8 +160,12 @@ public final class SpillingMap {
     }
   }
 
+  public long firstDueNs() {
+    return Math.min(near.firstDueNs(), archive.firstDueNs());
+  }
+
   /** See {@link BindingMap#firstDueBy}. That binding is then also the first of {@link #near}. */
-  @Nullable Binding firstDueBy(long timeNs) {
+  public @Nullable Binding firstDueBy(long timeNs) {
     for (int taken = 0;
         archive.firstDueNs() <= timeNs && archive.firstDueNs() < near.firstDueNs();
         taken++) {

@@ -426,7 +426,7 @@ final class Commutation {
   }
 
   /** Whether a stored instance can be in the first state. */
-  boolean canRestAtStart() {
+  private boolean canRestAtStart() {
     return text.states().stream()
             .flatMap(state -> state.transitions().stream())
             .anyMatch(line -> line.target() == 0)

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.stream.IntStream;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -35,11 +36,14 @@ public final class EarlyJudge {
     RuleRaces kept = races.ofRule(rule);
     if (kept.concerns(binding)
         || kept.crossings.has(binding)
-        || kept.mayBeFrozen(binding, timeNs)) {
+        || kept.isUntried(binding, timeNs)) {
       return false;
     }
     long cutNs = engine.cutNs(rule);
     List<SliceEvent> events = kept.storedTimes().mark(binding, slice(binding, known), cutNs);
+    if (mayMakeParentBusy(kept, binding, events)) {
+      return false;
+    }
     RacedBinding start = kept.start(engine, binding);
     SliceReplay replay =
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs), false);
@@ -47,6 +51,22 @@ public final class EarlyJudge {
         && !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
         && hasMargins(kept.steps(), start.trace(), events, timeNs);
+  }
+
+  private static boolean mayMakeParentBusy(
+      RuleRaces kept, Binding binding, List<SliceEvent> events) {
+    for (int mask : kept.masks()) {
+      if (mask != binding.mask() && (mask & ~binding.mask()) == 0) {
+        List<SliceEvent> own = events.stream().filter(e -> e.route().mask() == mask).toList();
+        if (kept.busy.parents.has(binding.project(mask))
+            || (own.size() >= BusyParents.MOST_RACES
+                && IntStream.range(1, own.size())
+                    .anyMatch(i -> !own.get(i - 1).plainlyPrecedes(own.get(i))))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<SliceEvent> slice(Binding binding, EventBlock known) {

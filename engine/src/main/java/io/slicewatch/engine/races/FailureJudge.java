@@ -57,8 +57,8 @@ final class FailureJudge {
   /** Whether a race that no replay follows may have spared a violation, or a gap's suspect. */
   boolean isUnsure(RuleRaces races, Verdict verdict) {
     Commutation commutation = races.commutation();
-    if (races.frozen.size() > 0
-        && races.mayBeFrozen(Binding.of(races.rule(), verdict.binding()), verdict.timeNs())) {
+    if (races.frozen.size() + races.busy.size() > 0
+        && races.isUntried(Binding.of(races.rule(), verdict.binding()), verdict.timeNs())) {
       return true;
     } else if (verdict.evidence().isEmpty()
         || !(verdict.evidence().getLast() instanceof Evidence.Event)) {

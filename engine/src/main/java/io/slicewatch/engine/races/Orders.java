@@ -267,28 +267,8 @@ final class Orders {
   private List<InstanceState> anyInstance(int level, long byNs) {
     byte[] variables = steps.rule.variables().count() == 0 ? InstanceState.NO_VARIABLES : null;
     List<InstanceState> any = new ArrayList<>(List.of(InstanceState.ABSENT));
-    reachableStates(level).stream()
-        .filter(state -> state > 0 || steps.commutation.canRestAtStart())
+    Endings.states(steps.rule, level).stream()
         .forEach(state -> any.add(steps.enteredBy(state, variables, byNs)));
     return any;
-  }
-
-  private BitSet reachableStates(int level) {
-    RuleVersion rule = steps.rule;
-    BitSet reached = new BitSet();
-    Deque<Integer> waiting = new ArrayDeque<>(List.of(0));
-    while (!waiting.isEmpty()) {
-      int state = waiting.remove();
-      if (state >= 0 && !reached.get(state)) {
-        reached.set(state);
-        Arrays.stream(rule.timer(state).lines()).map(Line::target).forEach(waiting::add);
-        rule.routes().stream()
-            .filter(route -> (route.mask() & ~rule.levels()[level]) == 0)
-            .flatMap(route -> Arrays.stream(route.lines(state)))
-            .map(Line::target)
-            .forEach(waiting::add);
-      }
-    }
-    return reached;
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -63,6 +65,7 @@ final class RaceSearch {
   private final long cutNs;
   private final long horizonNs;
   private final Set<Searched> searched = new HashSet<>();
+  private final Map<List<Match>, Rivals> rivalsOfParts = new IdentityHashMap<>();
   private long untilNs;
   private boolean isCutShort;
   private long mostEarlyNs;
@@ -103,7 +106,7 @@ final class RaceSearch {
     return untilNs;
   }
 
-  /** Whether they stop sooner than that, since many bindings that are on disk are due. */
+  /** Whether they stop sooner than that, for {@link BusyParents} or since many bindings on disk are due. */
   boolean isCutShort() {
     return isCutShort;
   }
@@ -138,8 +141,20 @@ final class RaceSearch {
   private void searchDoubleSteps(RuleRaces races, RuleRaces.RoutePair pair) {
     for (int event = 0; event < block.size(); event++) {
       if (block.timeNs(event) > cutNs && block.type(event) == pair.one().type().index()) {
-        pickCommon(
-            races, Binding.of(pair.one(), block, event), Binding.of(pair.other(), block, event));
+        Binding both =
+            Binding.of(pair.one(), block, event).union(Binding.of(pair.other(), block, event));
+        if (both != null) {
+          add(races, both);
+          forEachChild(
+              races,
+              Binding.of(pair.one(), block, event),
+              true,
+              child -> {
+                if (child.contains(both)) {
+                  add(races, child);
+                }
+              });
+        }
       }
     }
   }
@@ -184,12 +199,39 @@ final class RaceSearch {
     if (contest.startsTimers()) {
       searchTimerStarts(races, byTrigger.values());
     }
+    if (contest.mask() != races.rule().fullMask()) {
+      countRacesOfParents(races, contest.mask(), byTrigger.values());
+    }
     for (int[] pair : contest.pairs()) {
       List<Match> some = byTrigger.getOrDefault(pair[0], List.of());
       List<Match> others = byTrigger.getOrDefault(pair[1], List.of());
-      boolean fewer = some.size() <= others.size();
-      search(races, contest, fewer ? some : others, fewer ? others : some);
+      int order =
+          Integer.compare(races.rule().route(pair[0]).mask(), races.rule().route(pair[1]).mask());
+      boolean isFirst = order == 0 ? some.size() <= others.size() : order > 0;
+      if (!some.isEmpty() && !others.isEmpty()) {
+        search(races, contest, isFirst ? some : others, isFirst ? others : some);
+      }
     }
+  }
+
+  private void countRacesOfParents(RuleRaces races, int mask, Collection<List<Match>> lists) {
+    Commutation commutation = races.commutation();
+    Map<Binding, Match> latest = new HashMap<>();
+    lists.stream()
+        .filter(list -> list.getFirst().route().mask() == mask)
+        .filter(list -> !commutation.isObserver(list.getFirst().route().trigger()))
+        .flatMap(List::stream)
+        .filter(match -> match.route().appliesAt(block.timeNs(match.event())))
+        .sorted(Match.TRACE_ORDER)
+        .forEach(match -> {
+          Binding parent = slices.bindingOf(match);
+          Match before = latest.put(parent, match);
+          if (before != null
+              && !commutation.alwaysCommute(before.route().trigger(), match.route().trigger())
+              && race(before.event(), match.event())) {
+            races.busy.raced(parent, block.timeNs(match.event()));
+          }
+        });
   }
 
   private void searchTimerStarts(RuleRaces races, Collection<List<Match>> lists) {
@@ -204,39 +246,57 @@ final class RaceSearch {
     }
   }
 
-  /** Compares two lists of events, which are latest first. */
-  private void search(RuleRaces races, Contest contest, List<Match> few, List<Match> many) {
-    Rivals rivals = new Rivals(block, sources, many);
+  /**
+   * Holds some events of a chain against others, which bind the same parameters or earlier ones.
+   * Both are latest first. Only events of one slice are paired.
+   */
+  private void search(RuleRaces races, Contest contest, List<Match> some, List<Match> others) {
+    Rivals rivals = new Rivals(block, sources, others);
+    int otherMask = others.getFirst().route().mask();
     Set<Binding> done = new HashSet<>();
-    for (Match one : few) {
-      int tried = 0;
-      for (int i = rivals.first(one.event());
-          i != Rivals.NONE;
-          i = rivals.from(i + 1, one.event())) {
-        Match other = rivals.get(i);
-        boolean givesUp = ++tried > MOST_RIVALS && one.route().mask() == other.route().mask();
-        if (!givesUp && !race(one.event(), other.event())) {
-          continue;
-        }
-        Binding binding = slices.bindingOf(one);
-        Binding another = givesUp ? binding : slices.bindingOf(other);
-        if (!binding.equals(another)) {
-          pickCommon(races, binding, another);
-          continue;
-        } else if (done.add(binding) && !isSafe(races, contest, binding)) {
-          pick(races, binding, Kin.ALL);
-        }
-        break;
+    for (Match one : some) {
+      if (!hasRacer(one, rivals)) {
+        continue;
+      }
+      Binding binding = slices.bindingOf(one);
+      if (!done.add(binding)) {
+        continue;
+      } else if (otherMask != contest.mask()) {
+        forEachChild(races, binding, true, child -> pickIfPartsRace(races, child, binding, otherMask));
+      } else if (!isSafe(races, contest, binding)) {
+        pick(races, binding, Kin.ALL);
+      }
+    }
+  }
+
+  private boolean hasRacer(Match one, Rivals rivals) {
+    int tried = 0;
+    for (int i = rivals.first(one.event()); i != Rivals.NONE; i = rivals.from(i + 1, one.event())) {
+      if (++tried > MOST_RIVALS || race(one.event(), rivals.get(i).event())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** For two parts of a binding of which neither has all the keys of the other. */
+  private void pickIfPartsRace(RuleRaces races, Binding child, Binding part, int otherMask) {
+    List<Match> others =
+        (otherMask & ~child.mask()) == 0
+            ? slices.exactly(races.rule(), child.project(otherMask))
+            : List.of();
+    if (!others.isEmpty()) {
+      Rivals rivals =
+          rivalsOfParts.computeIfAbsent(others, _ -> new Rivals(block, sources, others.reversed()));
+      if (slices.exactly(races.rule(), part).stream().anyMatch(one -> hasRacer(one, rivals))) {
+        add(races, child);
       }
     }
   }
 
   private boolean race(int event, int other) {
-    int earlier = Math.min(event, other);
     int later = Math.max(event, other);
-    return block.timeNs(later) > cutNs
-        && block.latestNs(earlier) > block.earliestNs(later)
-        && !SliceEvent.isProved(sources, block, earlier, later);
+    return block.timeNs(later) > cutNs && slices.race(Math.min(event, other), later);
   }
 
   /** Where events are missing, the true instance may be in another state than the row. */
@@ -246,34 +306,6 @@ final class RaceSearch {
     }
     int state = races.steps().read(engine, binding).stateMet();
     return state >= 0 && contest.safeStates().get(state);
-  }
-
-  /** Picks the bindings whose slices have two events with different keys. */
-  private void pickCommon(RuleRaces races, Binding one, Binding other) {
-    Binding both = one.union(other);
-    if (both == null) {
-      return;
-    } else if (both.equals(one) || both.equals(other)) {
-      pick(races, both, Kin.ALL);
-      return;
-    }
-    if (both.mask() != races.rule().fullMask()) {
-      if (searched.add(new Searched(races.rule().index(), both, Kin.ALL))) {
-        forEachChild(
-            races,
-            one,
-            true,
-            child -> {
-              if (child.contains(other)) {
-                add(races, child);
-              }
-            });
-      }
-    } else if (chains.last(both.hash(engine.program())) != KeyChains.NONE
-        || races.steps().read(engine, both).own().isLive()
-        || races.raced.has(both)) {
-      add(races, both);
-    }
   }
 
   /**
@@ -361,6 +393,16 @@ final class RaceSearch {
       isCutShort |= byNs < untilNs;
       untilNs = byNs;
     }
+    int first = 0;
+    while (first < block.size() && block.timeNs(first) <= cutNs) {
+      first++;
+    }
+    long firstNs = first < block.size() ? block.timeNs(first) : Long.MAX_VALUE;
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      long limitNs = ofRule.apply(rule).busy.limitNs(firstNs);
+      isCutShort |= limitNs < untilNs;
+      untilNs = Math.min(untilNs, limitNs);
+    }
     for (int link = 0; !doubting.isEmpty() && link < chains.links.count; link++) {
       for (Use use : chains.keySet(link).uses) {
         Route route = use.route();
@@ -420,6 +462,10 @@ final class RaceSearch {
   private void forEachChild(
       RuleRaces races, Binding parent, boolean inRows, Consumer<Binding> visitor) {
     RuleVersion rule = races.rule();
+    if (races.busy.isBusy(parent)) {
+      races.raced.forEachContaining(parent, visitor);
+      return;
+    }
     for (Match match : slices.matching(rule, parent, Route::isLevel)) {
       visitor.accept(slices.bindingOf(match));
     }
@@ -430,9 +476,10 @@ final class RaceSearch {
   }
 
   private void add(RuleRaces races, Binding binding) {
-    if (races.steps().levelOf(binding.mask()) >= 0
-        && !races.picked.has(binding)
-        && engine.range().overlaps(binding.range(engine.program(), races.rule()))) {
+    // One whose doubt is older than its parent's busy time is followed until it is marked.
+    if (!races.picked.has(binding)
+        && (!races.busy.leavesUntried(binding) || races.raced.has(binding))
+        && races.holds(binding)) {
       races.picked.put(binding, new byte[0], Long.MAX_VALUE);
       picking.add(races);
     }

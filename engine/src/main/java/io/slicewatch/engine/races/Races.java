@@ -163,6 +163,7 @@ public final class Races implements Lookahead, VerdictSink {
       races.mayMeetGaps = mayMeetGaps(rule);
       races.storedErrorNs = worstErrorNs(races.storedTimes().oldestNs(cutNs));
       tidy(races, cutNs);
+      races.busy.reach(cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(
           rule,
@@ -193,9 +194,20 @@ public final class Races implements Lookahead, VerdictSink {
     rules.stream().filter(rule -> ofRule(rule).mayMeetGaps).forEach(engine::askGaps);
     rules.stream()
         .mapToObj(this::ofRule)
-        .filter(races -> races.picked.size() > 0 || races.raced.size() > 0)
+        .filter(races -> races.picked.size() + races.raced.size() + races.busy.size() > 0)
         .forEach(races -> engine.gaps().mayDiffer(races.rule(), stretch.untilNs()));
     EventBlock around = slices.chains.block();
+    BitSet marking = new BitSet();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      ofRule(rule).busy.admit(stretch.cutNs(), stretch.untilNs());
+      marking.set(rule, ofRule(rule).busy.size() > 0);
+    }
+    keeping.or(marking);
+    forEachStep(
+        around,
+        marking,
+        stretch,
+        (route, event) -> ofRule(route.rule().index()).busy.step(route, around, event));
     int errorNs = ErrorGrade.errorNs(grade);
     if (errorNs > StoredTimes.USUAL_ERROR_NS) {
       // Late news in this very stretch must know of them.
@@ -326,7 +338,7 @@ public final class Races implements Lookahead, VerdictSink {
 
   private void forEachStep(
       EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
-    for (int event = 0; event < block.size(); event++) {
+    for (int event = 0; !rules.isEmpty() && event < block.size(); event++) {
       long timeNs = block.timeNs(event);
       for (Route route : engine.program().type(block.type(event)).routes()) {
         if (timeNs > stretch.cutNs()
@@ -556,7 +568,7 @@ public final class Races implements Lookahead, VerdictSink {
 
   /** How many bindings are in doubt, or in the middle of a race. */
   public long bindings() {
-    return Arrays.stream(byRule).filter(Objects::nonNull).mapToLong(r -> r.raced.size()).sum();
+    return Arrays.stream(byRule).filter(Objects::nonNull).mapToLong(r -> r.raced.size() + r.busy.marks.size()).sum();
   }
 
   /** Returns about how much memory is held. */

@@ -41,6 +41,7 @@ final class RuleRaces {
 
   final ReplayedFailures failures;
   final Settlements settlements;
+  final BusyParents busy;
 
   /** Whether a gap may bear on this stretch. */
   boolean mayMeetGaps;
@@ -61,6 +62,8 @@ final class RuleRaces {
 
   private final SpillingMap timeErrors;
   private final Glimpse scratch;
+  private final Engine engine;
+  private @Nullable Endings endings;
   private StoredTimes storedTimes;
   private ScenarioSteps steps;
   private int[] masks = {};
@@ -70,12 +73,14 @@ final class RuleRaces {
   private long longestTimerNs;
 
   RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
+    this.engine = engine;
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
     this.deadlineFloor = new DeadlineFloor(steps);
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
     this.raced = new SpillingMap(room, engine.program(), parts, engine.spillSpace());
+    this.busy = new BusyParents(engine, this, room, parts);
     this.frozen = new BindingMap(room, engine.program(), new int[0]);
     this.timeErrors = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.storedTimes = new StoredTimes(rule, timeErrors);
@@ -92,6 +97,7 @@ final class RuleRaces {
   void follow(RuleVersion rule) {
     if (!rule.equals(steps.rule)) {
       steps = new ScenarioSteps(rule, scratch);
+      endings = null;
       deadlineFloor = new DeadlineFloor(steps);
       storedTimes = new StoredTimes(rule, timeErrors);
       measure();
@@ -127,6 +133,18 @@ final class RuleRaces {
 
   DeadlineFloor deadlineFloor() {
     return deadlineFloor;
+  }
+
+  Endings endings(long timeNs) {
+    RuleVersion text = rule().asOf(timeNs);
+    endings = endings != null && endings.rule.equals(text) ? endings : new Endings(text);
+    return endings;
+  }
+
+  /** Whether a binding is at a level, and in the engine's range. */
+  boolean holds(Binding binding) {
+    return steps.levelOf(binding.mask()) >= 0
+        && engine.range().overlaps(binding.range(engine.program(), rule()));
   }
 
   StoredTimes storedTimes() {
@@ -180,6 +198,11 @@ final class RuleRaces {
             .filter(level -> (level & ~binding.mask()) == 0)
             .mapToObj(level -> frozen.get(binding.project(level)))
             .anyMatch(since -> since != null && ByteBuffer.wrap(since).getLong() <= timeNs);
+  }
+
+  /** Whether no replay can tell what other orders make of a binding at a time. */
+  boolean isUntried(Binding binding, long timeNs) {
+    return mayBeFrozen(binding, timeNs) || busy.leavesUntried(binding);
   }
 
   void freeze(Binding binding, long timeNs) {
@@ -252,6 +275,8 @@ final class RuleRaces {
     saved.add(rule().index(), 2, heldBack, isWanted);
     saved.add(rule().index(), 3, timeErrors, isWanted);
     saved.add(rule().index(), 4, frozen, isWanted);
+    saved.add(rule().index(), 5, busy.parents, isWanted);
+    saved.add(rule().index(), 6, busy.marks, isWanted);
   }
 
   /**
@@ -264,6 +289,8 @@ final class RuleRaces {
       case 2 -> SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
       case 3 -> timeErrors.read(in, isWanted);
       case 4 -> SavedEntries.read(in, frozen, isWanted);
+      case 5 -> SavedEntries.read(in, busy.parents, isWanted);
+      case 6 -> busy.marks.read(in, isWanted);
       default -> throw new IllegalArgumentException("a snapshot has races of an unknown kind");
     }
   }
@@ -309,6 +336,7 @@ final class RuleRaces {
   boolean isEmpty() {
     return raced.size() + crossings.size() + heldBack.size() + timeErrors.size() + frozen.size()
             == 0
+        && busy.size() == 0
         && failures.isEmpty();
   }
 
@@ -316,13 +344,15 @@ final class RuleRaces {
   boolean relieve(boolean isShort) {
     raced.relieve(isShort);
     timeErrors.relieve(isShort);
-    return raced.size() + timeErrors.size() > 0;
+    busy.marks.relieve(isShort);
+    return raced.size() + timeErrors.size() + busy.size() > 0;
   }
 
   void clear() {
     raced.clear();
     timeErrors.clear();
-    List.of(crossings, heldBack, frozen).forEach(BindingMap::clear);
+    busy.marks.clear();
+    List.of(crossings, heldBack, frozen, busy.parents).forEach(BindingMap::clear);
     forgetStretch();
     failures.clear();
   }

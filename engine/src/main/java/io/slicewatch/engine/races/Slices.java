@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.wire.Tags;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
@@ -83,6 +84,21 @@ final class Slices {
         .filter(match -> block.timeNs(match.event) > afterNs)
         .sorted(Match.TRACE_ORDER)
         .toList();
+  }
+
+  /** Whether neither bounds, a source nor a tag put one event of the block before a later one. */
+  boolean race(int earlier, int later) {
+    EventBlock block = chains.block();
+    long incarnation = sources.incarnation(block.source(earlier));
+    return block.latestNs(earlier) > block.earliestNs(later)
+        && !(incarnation == sources.incarnation(block.source(later))
+            && Sources.isOrdered(incarnation))
+        && !Tags.proves(
+            block.tagNs(later),
+            block.tagGiver(later),
+            block.timeNs(earlier),
+            incarnation,
+            sources.nameInTags(block.source(earlier)));
   }
 
   List<SliceEvent> events(List<Match> matches) {

@@ -99,7 +99,7 @@ final class CostOfRacesTest {
   @Test
   void aRuleWithManyRacesHoldsUpNoOther() {
     raceOverBusyChildren(100);
-    emit(1500, "desk", "alarm", "other", "");
+    emit(500, "desk", "alarm", "other", "");
     List<Long> cutsNs = new ArrayList<>();
 
     RacingShards run =
@@ -110,7 +110,7 @@ final class CostOfRacesTest {
             1000, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
         .whole();
 
-    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(1500)).hasSizeGreaterThan(10);
+    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(500)).hasSizeGreaterThan(10);
     assertThat(cutsNs.getLast()).isGreaterThan(at(50_000));
   }
 
@@ -139,19 +139,33 @@ final class CostOfRacesTest {
     assertThat(run.verdicts).singleElement().matches(Verdict::isViolation);
   }
 
+  /** Each of those calls was once paired with each of those tenants' events. */
   @Test
-  @KnownBug(value = "H7", always = false)
-  void aParentsRacesAreNotReplayedForEachBusyChild() {
-    long fewNs = cpuNsWithBusyChildren(2);
+  void eventsThatShareNoKeyRaceOnlyInAnInstanceThatHasBoth() {
+    for (int i = 0; i < 20_000; i++) {
+      emit(1000, "phone", "speak", "", "call" + i);
+      emit(1000, "desk", "mute", "tenant" + i, "");
+    }
+    emit(0, "desk", "join", "tenant7", "call9");
+    emit(0, "desk", "join", "tenant8", "late");
+    emit(2000, "phone", "speak", "", "late");
 
-    assertThat(cpuNsWithBusyChildren(2000)).isLessThan(4 * fewNs);
-  }
+    RacingShards run =
+        shards(
+                """
+                event join(k: key, j: key) event speak(j: key) event mute(k: key)
+                rule r per k, j {
+                  state start { on join -> live }
+                  state live  { on mute -> quiet }
+                  state quiet { on speak fail "spoke" -> done }
+                }
+                """,
+                5000)
+            .whole();
 
-  private long cpuNsWithBusyChildren(int children) {
-    raceOverBusyChildren(children);
-    long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    shards(FREEZES, 60_000).whole();
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs;
+    assertThat(run.verdicts)
+        .extracting(each -> each.binding().get("j") + " " + each.isViolation())
+        .containsExactlyInAnyOrder("call9 false", "late true");
   }
 
   private void raceOverBusyChildren(int children) {
