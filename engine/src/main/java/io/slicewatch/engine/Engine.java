@@ -67,6 +67,9 @@ public interface Engine extends Instances, AutoCloseable {
    */
   void startTurn(int steps, IntPredicate rules);
 
+  /** Counts steps that reasoning about doubt has taken against a rule's part of the turn. */
+  void charge(int rule, int steps);
+
   boolean isInterrupted(int rule);
 
   /** Returns the rules that are interrupted now. */

@@ -424,7 +424,7 @@ final class Cases {
 
   /** Stores or forgets a case that, like the rows, has been brought to this time. */
   void review(Case doubt, long timeNs) {
-    if (!doubt.isSettling(timeNs) && isImplied(doubt, timeNs)) {
+    if ((!doubt.isSettling(timeNs) || settlesWithParent(doubt)) && isImplied(doubt, timeNs)) {
       table.remove(doubt.binding);
       return;
     }
@@ -433,6 +433,18 @@ final class Cases {
     }
     long settledNs = doubt.isSettling(timeNs) ? doubt.settledNs() : Timer.NEVER;
     put(doubt, Math.min(dueNs(doubt), settledNs));
+  }
+
+  /** Whether an ended child waits only for what it would take from its parent's case again. */
+  private boolean settlesWithParent(Case child) {
+    Binding above = child.row().state() == World.ABSENT ? caseAbove(child.binding) : null;
+    Case parent = above == null ? null : get(above);
+    return parent != null
+        && child.drops.equals(parent.drops)
+        && child.straying.latestNs() <= parent.straying.latestNs()
+        && (!child.straying.hasRaced() || parent.straying.hasRaced())
+        && (!child.hasInexactTimes || parent.hasInexactTimes)
+        && child.leeway.withError(Long.MAX_VALUE).equals(parent.leeway.withError(Long.MAX_VALUE));
   }
 
   private boolean isImplied(Case doubt, long timeNs) {

@@ -26,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  * cut. Readers go to one engine only, and so look at a copy.
  */
 final class Tracker {
+  /** What a case's step costs, in steps of a row. */
+  private static final int STEPS_PER_CASE = 64;
+
   final Judge judge;
   final Cases cases;
   final Losses losses;
   final Stores stores;
 
+  private final Engine engine;
   private final Edges edges;
   private final Timeline timeline;
   private final Presumption presumption;
@@ -56,6 +60,7 @@ final class Tracker {
       Room room,
       Ledger ledger,
       Sidetracks sidetracks) {
+    this.engine = engine;
     this.sidetracks = sidetracks;
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
@@ -223,6 +228,7 @@ final class Tracker {
         losses.allowForLateEventsAround(doubt, event);
 
         cases.keep(doubt, timeNs);
+        engine.charge(shape.version.index(), STEPS_PER_CASE);
       });
     }
   }

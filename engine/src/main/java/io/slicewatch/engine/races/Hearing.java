@@ -50,7 +50,10 @@ final class Hearing {
    */
   boolean play(long mostWork) {
     while (!isStuck()) {
-      if (!replays.play(mostWork)) {
+      long before = races.steps().work;
+      boolean isDone = replays.play(mostWork);
+      engine.charge(races.rule().index(), (int) (races.steps().work - before));
+      if (!isDone) {
         return false;
       } else if (replays.undecidedNs() == Long.MAX_VALUE) {
         break;

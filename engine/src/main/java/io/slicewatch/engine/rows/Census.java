@@ -58,7 +58,7 @@ final class Census {
       oldestNs = oldest == null ? oldestNs : Math.min(oldestNs, table.store.openedNs(oldest));
     }
     byAge[ageClass(oldestNs, nowNs)] += count - LongStream.of(byAge).sum();
-    return new RuleStats(run.index, run.matches, byState, byAge);
+    return new RuleStats(run.index, run.matches, run.earlierSteps + run.stepsInTurn, byState, byAge);
   }
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */

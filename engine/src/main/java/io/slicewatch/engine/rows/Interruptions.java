@@ -38,6 +38,7 @@ final class Interruptions {
   boolean isDue(RuleRun run) {
     if (run.turn != turn) {
       run.turn = turn;
+      run.earlierSteps += run.stepsInTurn;
       run.stepsInTurn = 0;
       run.hasMetOverflow = false;
     }

@@ -161,6 +161,14 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public void charge(int rule, int steps) {
+    RuleRun run = runs[rule];
+    if (run != null) {
+      run.stepsInTurn += steps;
+    }
+  }
+
+  @Override
   public boolean isInterrupted(int rule) {
     return interruptions.has(rule);
   }

@@ -31,6 +31,7 @@ final class RuleRun {
   long turn;
 
   long stepsInTurn;
+  long earlierSteps;
   boolean hasMetOverflow;
 
   /** The event of a block at which the rule was interrupted. It is 0 between blocks. */

@@ -98,7 +98,7 @@ final class CostOfRacesTest {
 
   @Test
   void aRuleWithManyRacesHoldsUpNoOther() {
-    raceOverBusyChildren(100);
+    raceOverBusyChildren(300);
     emit(500, "desk", "alarm", "other", "");
     List<Long> cutsNs = new ArrayList<>();
 
