@@ -50,7 +50,11 @@ final class StatusText {
         this::nodeRow);
     table("lanes", "LANE NODES SOURCES ACCEPTED LAG STORED BACKPRESSURE", StatusText::laneRow);
     table("shards", "SHARD POSITIONS NODE STATE INSTANCES MEMORY LAG", StatusText::shardRow);
-    table("rules", "RULE MATCHES LAG INSTANCES BY_STATE BY_AGE_UP_TO", StatusText::ruleRow);
+    table("rules", "RULE MATCHES LAG INSTANCES STEPS/S BY_STATE BY_AGE_UP_TO", StatusText::ruleRow);
+    if (status.path("rules").size() > maxRows) {
+      list(
+          "Dearest rules", status.path("dearest_rules").valueStream().map(Terminal::text).toList());
+    }
     table("sources", SourcesCommand.HEADINGS, SourcesCommand::row);
     table(
         "hot_keys",
@@ -155,7 +159,7 @@ final class StatusText {
         text(shard.path("first")).substring(0, 10)
             + ".."
             + text(shard.path("last")).substring(0, 10);
-    boolean answered = !shard.path("phase").asString().equals("not answering");
+    boolean answered = !List.of("not answering", "busy").contains(shard.path("phase").asString());
     return new String[] {
       text(shard.path("id")),
       positions,
@@ -171,8 +175,9 @@ final class StatusText {
     return new String[] {
       text(rule.path("name")) + (rule.path("shadow").asBoolean() ? " (shadow)" : ""),
       count(rule.path("matches")),
-      millis(rule.path("lag_ms")),
+      rule.has("suspended") ? "suspended" : millis(rule.path("lag_ms")),
       count(rule.path("instances")) + (rule.path("partial").asBoolean() ? " or more" : ""),
+      count(rule.path("steps_per_second")),
       counts(rule.path("instances_by_state")),
       counts(rule.path("instances_by_age"))
     };

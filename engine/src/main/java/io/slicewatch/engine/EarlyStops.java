@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Reports the gap of a rule that was {@linkplain RuleVersion#verdictsUntilNs stopped before its
- * removal}, and keeps back the rule's failures inside that gap.
+ * removal}, and keeps back the rule's failures inside that gap. It also reports a suspension.
  *
  * <p>The gap starts a little before the stop. An engine that knows of the stop gets no later event,
  * and so cannot tell whether one races with a failure just before it.
@@ -44,16 +44,33 @@ public final class EarlyStops implements VerdictSink {
   /** Call this as a rule's cut moves on to a time. Every engine gives the gap the same ID. */
   public void beforeAdvance(RuleVersion rule, long timeNs) {
     long removedNs = rule.verdictsUntilNs();
-    if (rule.untilNs() == removedNs
-        || timeNs < removedNs
-        || engine.cutNs(rule.index()) >= removedNs) {
+    if (timeNs < removedNs || engine.cutNs(rule.index()) >= removedNs) {
       return;
     }
-    long fromNs = gapFromNs(rule);
+    Instant removed = Instant.EPOCH.plusNanos(removedNs);
+    if (rule.untilNs() < removedNs) {
+      String reason =
+          ("this rule was %s at %s, when it had more work than the cluster could do. It was stopped"
+                  + " at once, so failures from %s on may have no verdict.")
+              .formatted(
+                  rule.suspension() == null ? "removed" : "suspended",
+                  removed,
+                  Instant.EPOCH.plusNanos(gapFromNs(rule)));
+      report(rule, gapFromNs(rule), removedNs - 1, "abandoned", reason);
+    }
+    if (rule.suspension() != null) {
+      String reason =
+          "this rule was suspended at %s, because %s. Until it is resumed, no failure has a verdict."
+              .formatted(removed, rule.suspension());
+      report(rule, removedNs, Verdict.Gap.OPEN, "suspended", reason);
+    }
+  }
+
+  private void report(RuleVersion rule, long fromNs, long untilNs, String cause, String reason) {
+    long removedNs = rule.verdictsUntilNs();
     VerdictId id = Verdicts.id(Binding.EMPTY, rule, fromNs, removedNs);
     Verdict.Gap gap =
-        new Verdict.Gap(
-            Gap.formatId(id.low() | 1), Gap.SEVERAL_SOURCES, fromNs, removedNs - 1, "abandoned");
+        new Verdict.Gap(Gap.formatId(id.low() | 1), Gap.SEVERAL_SOURCES, fromNs, untilNs, cause);
     sink.accept(
         new Verdict(
             id,
@@ -64,9 +81,7 @@ public final class EarlyStops implements VerdictSink {
             removedNs,
             "failures may be missing",
             List.of(),
-            ("this rule was removed at %s, when it had more work than the cluster could do. It was stopped"
-                    + " at once, so failures from %s on may have no verdict.")
-                .formatted(Instant.EPOCH.plusNanos(removedNs), Instant.EPOCH.plusNanos(fromNs)),
+            reason,
             List.of(gap)));
   }
 

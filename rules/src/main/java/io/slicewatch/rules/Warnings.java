@@ -1,5 +1,6 @@
 package io.slicewatch.rules;
 
+import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Place;
 import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
@@ -17,6 +18,8 @@ import java.util.function.Predicate;
 
 /** Finds what is legal in a rule but is probably a mistake, or will cost a lot at scale. */
 public final class Warnings {
+  private static final long DEAR_ROUND_NS = 1_000_000_000;
+
   private final Rule rule;
   private final List<String> found = new ArrayList<>();
 
@@ -92,6 +95,7 @@ public final class Warnings {
         continue;
       }
       checkLines(state);
+      checkTimerLoop(index);
       BitSet onward = Reach.from(rule, index, _ -> true);
       if (canFail && !any(onward, line -> line.failure() != null) && !freshInstanceCanFail()) {
         warn(state, "cannot fail from here on: '-> done' in its place would free the memory");
@@ -125,6 +129,27 @@ public final class Warnings {
     } else if (!any(
         byTimers, line -> line.triggers().isEmpty() && line.target() == Transition.DONE)) {
       warn(state, "never ends unless an event ends it, so instances may pile up: " + fix);
+    }
+  }
+
+  private void checkTimerLoop(int index) {
+    State state = rule.states().get(index);
+    long roundNs = 0;
+    int at = index;
+    // The line that is taken when no `if` holds, from the first state of the loop.
+    while (at >= index
+        && roundNs < DEAR_ROUND_NS
+        && rule.states().get(at).deadline() instanceof Deadline.After after) {
+      roundNs += Math.min(after.durationNs(), DEAR_ROUND_NS);
+      at = rule.states().get(at).after().getLast().target();
+      if (at == index && roundNs < DEAR_ROUND_NS) {
+        warn(
+            state,
+            ("has a timer that comes round every %d ms, so each instance is work %d times a second."
+                    + " A rule that falls far behind for that is suspended")
+                .formatted(roundNs / 1_000_000, DEAR_ROUND_NS / roundNs));
+        return;
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.RuleEdit;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,9 @@ final class Changes {
    */
   static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request, Set<Integer> drained) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
-    return begin(slim(map), files, request.edit(), drained, Map.of(), request.fresh());
+    Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
+    suspended.keySet().removeAll(request.edited());
+    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh());
   }
 
   /** Starts a change that adds lanes. */
@@ -59,12 +62,33 @@ final class Changes {
 
   /** Starts a change that stops routing events to rule versions that have nothing left to do. */
   static ClusterMap retire(ClusterMap map, Set<Integer> versions) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, versions, Map.of(), false);
+    return beginWithSameFiles(map, versions, Map.of(), map.inForce().suspended());
   }
 
   /** Starts a change that stops versions of removed rules before the time of their removal. */
   static ClusterMap stopEarly(ClusterMap map, Map<Integer, Long> stopsNs) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, Set.of(), stopsNs, false);
+    return beginWithSameFiles(map, Set.of(), stopsNs, map.inForce().suspended());
+  }
+
+  /** Starts a change that suspends some rules, or with no reason resumes them, if any must be. */
+  static ClusterMap suspend(ClusterMap map, Collection<String> rules, @Nullable String reason) {
+    Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
+    if (reason == null) {
+      rules.forEach(suspended::remove);
+    } else {
+      rules.forEach(rule -> suspended.putIfAbsent(rule, reason));
+    }
+    return suspended.equals(map.inForce().suspended())
+        ? map
+        : beginWithSameFiles(map, Set.of(), Map.of(), suspended);
+  }
+
+  private static ClusterMap beginWithSameFiles(
+      ClusterMap map,
+      Set<Integer> retired,
+      Map<Integer, Long> stopsNs,
+      Map<String, String> suspended) {
+    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, retired, stopsNs, suspended, false);
   }
 
   private static ClusterMap begin(
@@ -73,6 +97,7 @@ final class Changes {
       @Nullable RuleEdit edit,
       Set<Integer> retired,
       Map<Integer, Long> earlyStopsNs,
+      Map<String, String> suspended,
       boolean fresh) {
     Change last = map.inForce();
     Change next =
@@ -82,6 +107,7 @@ final class Changes {
             edit,
             retired,
             earlyStopsNs,
+            Collections.unmodifiableMap(suspended),
             fresh,
             Change.UNDECIDED,
             Set.of(),
@@ -138,8 +164,10 @@ final class Changes {
     for (int i = 0; i < map.control().newLanes(); i++) {
       plan.addLog(plan.map().lanes().size(), change.effectiveNs());
     }
-    // Only new and changed rules have a past to ask about.
-    boolean sameRules = RuleEdit.NONE.equals(change.edit());
+    // Only new, changed and resumed rules have a past to ask about.
+    boolean sameRules =
+        RuleEdit.NONE.equals(change.edit())
+            && change.suspended().keySet().containsAll(map.inForce().suspended().keySet());
     Change done = change.putInForce(sameRules ? Set.of() : Collections.unmodifiableSet(types));
     return plan.map().with(done).withNewLanes(0);
   }

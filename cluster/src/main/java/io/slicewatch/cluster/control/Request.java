@@ -72,11 +72,22 @@ public sealed interface Request extends Message {
    *
    * @param ruleFiles all that the cluster is to have
    * @param edit the difference from the rules of change {@code after}, or null if it is large
+   * @param edited the rules that are new, changed or gone, and so are suspended no longer
    * @param after the change on whose files these are based
    */
   record ChangeRules(
-      Map<String, String> ruleFiles, boolean fresh, @Nullable RuleEdit edit, int after)
+      Map<String, String> ruleFiles,
+      boolean fresh,
+      @Nullable RuleEdit edit,
+      List<String> edited,
+      int after)
       implements Request {}
+
+  /**
+   * Stops some rules, or with {@code resume} starts them again. Answered with {@link Reply.Done}
+   * once that is in force.
+   */
+  record SuspendRules(List<String> rules, boolean resume) implements Request {}
 
   /**
    * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with

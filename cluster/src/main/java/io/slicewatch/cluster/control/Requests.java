@@ -112,6 +112,7 @@ final class Requests {
     return switch (request) {
       case Request.Join join -> join(map, join);
       case Request.ChangeRules rules -> changeRules(map, rules);
+      case Request.SuspendRules rules -> Changes.isPending(map) ? null : suspend(map, rules);
       case Request.Drain drain -> drain(map, drain);
       case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
       case Request.SetValue set -> setValue(map, set);
@@ -152,6 +153,16 @@ final class Requests {
     }
     draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
     return changeRules(draft.map(), rules);
+  }
+
+  private @Nullable Reply suspend(ClusterMap map, Request.SuspendRules request) {
+    ClusterMap next =
+        Changes.suspend(map, request.rules(), request.resume() ? null : "an operator asked for it");
+    draft.set(next);
+    String state = request.resume() ? "running: " : "suspended: ";
+    return Changes.isPending(next)
+        ? null
+        : new Reply.Done(state + String.join(", ", request.rules()));
   }
 
   private Reply drain(ClusterMap map, Request.Drain drain) {

@@ -60,7 +60,7 @@ final class Upkeep {
     if (!map.logs().isEmpty()) {
       history.advance(map);
       map = placeShards(tendLogs(map));
-      map = stopRunaways(map);
+      map = suspendRunaways(stopRunaways(map));
       map = knowsLoads() ? addLanes(map) : map;
       map = round % ROUNDS_BETWEEN_TRIMS == 0 ? checkpoints.trim(map) : map;
       map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
@@ -196,6 +196,15 @@ final class Upkeep {
     }
     note("stop " + stopsNs.size() + " removed rule versions, which are far behind");
     return Changes.stopEarly(map, stopsNs);
+  }
+
+  private ClusterMap suspendRunaways(ClusterMap map) {
+    Set<String> rules = history.rulesToSuspend(map);
+    if (rules.isEmpty() || Changes.isPending(map)) {
+      return map;
+    }
+    note("suspend " + String.join(", ", rules) + ", for more work than a rule's share");
+    return Changes.suspend(map, rules, "it fell 30 s behind, with more work than a rule's share");
   }
 
   private ClusterMap removeDrained(ClusterMap before) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param retired the indexes of replaced rule versions that have no instance left, and stop here
  * @param earlyStopsNs by index, where each version of a removed rule stops that was too far behind
  *     to reach its removal
+ * @param suspended by name, why each of these files' rules does not run from this change on
  * @param fresh whether the operator declared that new and changed rules have no past
  * @param effectiveNs 1 ns after the greatest marker, or {@link #UNDECIDED}
  * @param typesBefore the event types that any lane accepted with an earlier time
@@ -29,6 +30,7 @@ public record Change(
     @Nullable RuleEdit edit,
     Set<Integer> retired,
     Map<Integer, Long> earlyStopsNs,
+    Map<String, String> suspended,
     boolean fresh,
     long effectiveNs,
     Set<String> typesBefore,
@@ -37,9 +39,10 @@ public record Change(
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  /** Earlier releases stored no early stops. */
+  /** Earlier releases stored no early stops or suspensions. */
   public Change {
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
+    suspended = Objects.requireNonNullElse(suspended, Map.of());
   }
 
   /** A change that is known only by its whole files. */
@@ -55,6 +58,7 @@ public record Change(
         ruleFiles,
         null,
         Set.of(),
+        Map.of(),
         Map.of(),
         fresh,
         effectiveNs,
@@ -75,6 +79,7 @@ public record Change(
         edit,
         retired,
         earlyStopsNs,
+        suspended,
         fresh,
         effectiveNs,
         typesBefore,
@@ -89,6 +94,7 @@ public record Change(
         edit,
         retired,
         earlyStopsNs,
+        suspended,
         fresh,
         timeNs,
         typesBefore,
@@ -98,6 +104,16 @@ public record Change(
 
   public Change putInForce(Set<String> types) {
     return new Change(
-        number, ruleFiles, edit, retired, earlyStopsNs, fresh, effectiveNs, types, true, adjusts);
+        number,
+        ruleFiles,
+        edit,
+        retired,
+        earlyStopsNs,
+        suspended,
+        fresh,
+        effectiveNs,
+        types,
+        true,
+        adjusts);
   }
 }

@@ -93,6 +93,7 @@ public final class Programs {
         past,
         change.retired(),
         change.earlyStopsNs(),
+        change.suspended(),
         edit == null ? null : edit.removed(),
         change.adjusts());
   }

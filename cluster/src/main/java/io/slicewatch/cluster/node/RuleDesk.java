@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,8 +242,13 @@ public final class RuleDesk implements Actor {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
       programs.compile(started.base, edit.files());
     }
+    List<String> edited =
+        RuleChange.between(started.before, started.rules).stream()
+            .filter(each -> each.kind() != RuleChange.Kind.UNCHANGED)
+            .map(RuleChange::rule)
+            .toList();
     return new Request.ChangeRules(
-        files, started.apply.request.fresh(), small ? edit : null, last.number());
+        files, started.apply.request.fresh(), small ? edit : null, edited, last.number());
   }
 
   private void finishDryRun() {
@@ -287,7 +293,12 @@ public final class RuleDesk implements Actor {
         done.rules.rules().stream()
             .filter(rule -> done.merge.given().contains(rule.place().file()))
             .flatMap(rule -> Warnings.of(rule).stream())
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    outcomes.stream()
+        .filter(each -> each.kind() == RuleOutcome.Kind.UNCHANGED)
+        .map(RuleOutcome::rule)
+        .filter(done.base.inForce().suspended()::containsKey)
+        .forEach(rule -> warnings.add("warning: " + rule + ": it stays suspended"));
     return new Reply.Applied(
         change,
         effectiveNs,

@@ -366,6 +366,10 @@ final class Checker {
     return stormTurns.isInStorm(rule);
   }
 
+  RuleShares shares() {
+    return stormTurns.shares;
+  }
+
   Intake intake() {
     return intake;
   }

@@ -78,9 +78,17 @@ public final class Dispatcher implements Actor {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
       case Following following -> take(following);
+      case ShardStatus.Query _ -> context.send(from, running());
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
+  }
+
+  private ShardStatus.Running running() {
+    Map<Long, Long> judgedNs = new TreeMap<>();
+    byCopy.forEach((copy, following) ->
+        following.byLane().values().forEach(each -> judgedNs.put(copy, each.judgedNs())));
+    return new ShardStatus.Running(judgedNs);
   }
 
   private void take(Following following) {

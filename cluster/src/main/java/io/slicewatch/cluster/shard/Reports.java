@@ -25,6 +25,7 @@ final class Reports {
   private final Checker checker;
   private final LoadSample sample;
   private long lastNs;
+  private double speed = 1;
   private long lastCpuNs;
   private long lastEvents;
   private long lastLagNs;
@@ -47,7 +48,7 @@ final class Reports {
     double cores = (home.cpuNs() - lastCpuNs) / elapsedNs;
     double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
     long lagNs = lagNs();
-    double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
+    speed = 1 - (lagNs - lastLagNs) / elapsedNs;
     double backlogShare = (checker.pace().backloggedNs() - lastBackloggedNs) / elapsedNs;
     lastLagNs = lagNs;
     lastBackloggedNs = checker.pace().backloggedNs();
@@ -71,7 +72,11 @@ final class Reports {
         LoadSample.split(rows, home.range),
         hotKeys,
         parts.isWhole() ? drained(parts.whole()) : List.of(),
-        runawayStopsNs());
+        runawayStopsNs(),
+        home.change(),
+        parts.isWhole()
+            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), (long) elapsedNs)
+            : List.of());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
@@ -106,7 +111,7 @@ final class Reports {
   /** The status of a copy that has no state yet. */
   static ShardStatus waiting(Home home, String phase) {
     return new ShardStatus(
-        home.copy.id(), phase, 0, 0, 0, 0, 0, 0, 0, -1, 0, 0, 0, List.of(), List.of());
+        home.copy.id(), phase, 0, 0, 0, 0, 0, 0, 0, 0, -1, 0, 0, 0, List.of(), List.of());
   }
 
   ShardStatus status(Checkpoints checkpoints, TwinDigests digests) {
@@ -119,6 +124,7 @@ final class Reports {
         home.copy.id(),
         phase(),
         Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
+        speed,
         checker.intake().events(),
         parts.rows(),
         parts.bytes(),
@@ -155,7 +161,7 @@ final class Reports {
     return count;
   }
 
-  private static List<RuleStatus> rules(Engine engine, Frontiers frontiers) {
+  private List<RuleStatus> rules(Engine engine, Frontiers frontiers) {
     Map<Integer, RuleStats> statsByRule = new HashMap<>();
     engine.stats().forEach(stats -> statsByRule.put(stats.rule(), stats));
     List<RuleStatus> rules = new ArrayList<>();
@@ -168,7 +174,7 @@ final class Reports {
     return rules;
   }
 
-  private static RuleStatus rule(
+  private RuleStatus rule(
       RuleVersion rule, long cutNs, @Nullable RuleStats stats, Frontiers.@Nullable Wait wait) {
     Map<String, Long> byState = new LinkedHashMap<>();
     Map<String, Long> byAge = new LinkedHashMap<>();
@@ -187,6 +193,8 @@ final class Reports {
         rule.version(),
         Math.max(0, cutNs),
         stats == null ? 0 : stats.matches(),
+        checker.shares().stepsPerSecond(rule.index()),
+        checker.isInStorm(rule.index()),
         wait == null ? -1 : wait.lane(),
         wait == null ? "" : wait.type(),
         byState,

@@ -19,6 +19,8 @@ import java.util.Map;
  * @param drainedRules the indexes of replaced rule versions that have nothing left in this copy
  * @param runawayStopsNs by index, the first time that is yet to be judged for each version that has
  *     been removed and is still in a storm
+ * @param change the newest that it knows to be in force
+ * @param rulesToSuspend see {@link RuleShares}
  */
 public record ShardLoad(
     long copy,
@@ -33,7 +35,9 @@ public record ShardLoad(
     long rowSplit,
     List<HotKey> hotKeys,
     List<Integer> drainedRules,
-    Map<Integer, Long> runawayStopsNs)
+    Map<Integer, Long> runawayStopsNs,
+    int change,
+    List<String> rulesToSuspend)
     implements Message {
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param phase what the copy is doing, in words: "running" once it has its state
  * @param lagNs cluster time less the cut of the rule that is furthest ahead
+ * @param speed see {@link ShardLoad#speed}
  * @param heldBytes input that waits in memory for a frontier
  * @param spilledBytes input that waits on disk for a stalled rule
  * @param checkpointAgeNs -1 if there is no checkpoint
@@ -20,6 +21,7 @@ public record ShardStatus(
     long copy,
     String phase,
     long lagNs,
+    double speed,
     long events,
     long rows,
     long bytes,
@@ -41,9 +43,19 @@ public record ShardStatus(
   public record Query() implements Message {}
 
   /**
+   * A node's {@link Dispatcher} answers that query with this. A copy in the middle of a long turn
+   * cannot answer for itself.
+   *
+   * @param judgedNs by copy, the cut of the rule that was furthest ahead after its last turn
+   */
+  public record Running(Map<Long, Long> judgedNs) implements Message {}
+
+  /**
    * One version of a rule, in this copy.
    *
    * @param matches the events that it has matched since the copy started
+   * @param stepsPerSecond its work of late: see {@link RuleShares}
+   * @param isInStorm whether it has more work or verdicts than its part of a turn
    * @param waitingLane the lane that holds the rule back, or -1
    * @param waitingType the event type that an overdue source of that lane holds back, or ""
    * @param instancesByAge counts by the upper bound of their age, such as "1m"
@@ -53,6 +65,8 @@ public record ShardStatus(
       String version,
       long cutNs,
       long matches,
+      double stepsPerSecond,
+      boolean isInStorm,
       int waitingLane,
       String waitingType,
       Map<String, Long> instancesByState,

@@ -18,8 +18,7 @@ final class StormTurns {
   /** A save that is not asked for again in this time is no longer wanted. */
   private static final long WANTED_NS = TimeUnit.MILLISECONDS.toNanos(1200);
 
-  /** Until a storm has put its rule this far behind, the rule's input waits and intake goes on. */
-  private static final long EXCUSED_LAG_NS = TimeUnit.SECONDS.toNanos(30);
+  final RuleShares shares = new RuleShares();
 
   private final Home home;
   private final Parts parts;
@@ -113,14 +112,19 @@ final class StormTurns {
 
   /**
    * Whether a storm has put a rule so far behind its frontier that the lanes should slow down. They
-   * never do for one that is being removed, since the removal needs their time to move on.
+   * never do for one that runs away or is being stopped, since stopping needs their time to move
+   * on.
    */
   boolean isOverwhelmed(int rule, long lagNs) {
-    return lagNs > EXCUSED_LAG_NS && isInStorm(rule) && !isBeingRemoved(home.program().rule(rule));
+    return lagNs > RuleShares.MOST_LAG_NS
+        && isInStorm(rule)
+        && !shares.runsAway(rule)
+        && !isBeingRemoved(home.program().rule(rule));
   }
 
   private boolean isBeingRemoved(RuleVersion rule) {
     return rule.removedNs() != Long.MAX_VALUE
+        || home.map().changes().getLast().suspended().containsKey(rule.name())
         || home.services.programs().latest(home.map()).latest().rule(rule.name()).isEmpty();
   }
 

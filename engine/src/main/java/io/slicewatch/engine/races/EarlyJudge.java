@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.stream.IntStream;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tells a reader that is ahead of the rows whether a failure has nothing to do with any race. */
 public final class EarlyJudge {
@@ -34,9 +34,7 @@ public final class EarlyJudge {
    */
   public boolean isClear(Binding binding, EventBlock known, long timeNs, long horizonNs) {
     RuleRaces kept = races.ofRule(rule);
-    if (kept.concerns(binding)
-        || kept.crossings.has(binding)
-        || kept.isUntried(binding, timeNs)) {
+    if (kept.concerns(binding) || kept.crossings.has(binding) || kept.isUntried(binding, timeNs)) {
       return false;
     }
     long cutNs = engine.cutNs(rule);

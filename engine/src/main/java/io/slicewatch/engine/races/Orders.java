@@ -1,11 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.program.Line;
-import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;

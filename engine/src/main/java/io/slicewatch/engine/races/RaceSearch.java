@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -18,7 +16,9 @@ import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,10 @@ final class RaceSearch {
     return untilNs;
   }
 
-  /** Whether they stop sooner than that, for {@link BusyParents} or since many bindings on disk are due. */
+  /**
+   * Whether they stop sooner than that, for {@link BusyParents} or since many bindings on disk are
+   * due.
+   */
   boolean isCutShort() {
     return isCutShort;
   }
@@ -262,7 +265,8 @@ final class RaceSearch {
       if (!done.add(binding)) {
         continue;
       } else if (otherMask != contest.mask()) {
-        forEachChild(races, binding, true, child -> pickIfPartsRace(races, child, binding, otherMask));
+        forEachChild(
+            races, binding, true, child -> pickIfPartsRace(races, child, binding, otherMask));
       } else if (!isSafe(races, contest, binding)) {
         pick(races, binding, Kin.ALL);
       }

@@ -568,7 +568,10 @@ public final class Races implements Lookahead, VerdictSink {
 
   /** How many bindings are in doubt, or in the middle of a race. */
   public long bindings() {
-    return Arrays.stream(byRule).filter(Objects::nonNull).mapToLong(r -> r.raced.size() + r.busy.marks.size()).sum();
+    return Arrays.stream(byRule)
+        .filter(Objects::nonNull)
+        .mapToLong(r -> r.raced.size() + r.busy.marks.size())
+        .sum();
   }
 
   /** Returns about how much memory is held. */

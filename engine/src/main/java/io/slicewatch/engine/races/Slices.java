@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.wire.Tags;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

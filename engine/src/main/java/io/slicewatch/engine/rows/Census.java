@@ -63,7 +63,8 @@ final class Census {
           byState[state] += instances;
           byAge[ageClass(openedNs, nowNs)] += instances;
         });
-    return new RuleStats(rule.index(), matches, byState, byAge);
+    return new RuleStats(
+        rule.index(), matches, ofRows == null ? 0 : ofRows.steps(), byState, byAge);
   }
 
   private static void sample(RowPage page, int rule, long[][] byAge, long[] cutsNs) {
@@ -83,7 +84,8 @@ final class Census {
       oldestNs = oldest == null ? oldestNs : Math.min(oldestNs, table.store.openedNs(oldest));
     }
     byAge[ageClass(oldestNs, nowNs)] += count - LongStream.of(byAge).sum();
-    return new RuleStats(run.index, run.matches, run.earlierSteps + run.stepsInTurn, byState, byAge);
+    return new RuleStats(
+        run.index, run.matches, run.earlierSteps + run.stepsInTurn, byState, byAge);
   }
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */

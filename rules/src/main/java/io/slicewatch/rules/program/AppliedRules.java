@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param retired the indexes of replaced versions that have no instance left, and stop here
  * @param earlyStopsNs by index, versions of removed rules that are to stop at an earlier time than
  *     that of their removal
+ * @param suspended by name, why each rule does not run from here on, though its text stays
  * @param removed null if {@code rules} is the whole set. Otherwise it holds only the rules and
  *     declarations that differ from those before, and these are the names of the rules that are
  *     gone
@@ -27,6 +28,7 @@ public record AppliedRules(
     Set<String> acceptedTypes,
     Set<Integer> retired,
     Map<Integer, Long> earlyStopsNs,
+    Map<String, String> suspended,
     @Nullable List<String> removed,
     boolean adjusts) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
@@ -40,7 +42,7 @@ public record AppliedRules(
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
-    this(rules, fromNs, acceptedTypes, retired, Map.of(), removed, adjusts);
+    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts);
   }
 
   /** A whole set of rules. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -39,6 +40,7 @@ final class Linker {
   private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
   private final Map<String, EventDeclaration> declared = new LinkedHashMap<>();
   private final Map<String, VersionHistory> current = new HashMap<>();
+  private final Map<String, Rule> suspended = new TreeMap<>();
   private final List<VersionHistory> draining = new ArrayList<>();
 
   /** By event, the fields that are in every declaration that it has had. */
@@ -59,10 +61,14 @@ final class Linker {
     }
     Set<String> removed =
         new HashSet<>(Objects.requireNonNullElse(change.removed(), current.keySet()));
+    removed.addAll(change.removed() == null ? suspended.keySet() : Set.of());
     for (Rule rule : change.rules().rules()) {
       removed.remove(rule.name());
-      take(rule, change).infoFromNs.put(timeNs, rule.info());
+      if (suspended.replace(rule.name(), rule) == null) {
+        take(rule, change).infoFromNs.put(timeNs, rule.info());
+      }
     }
+    suspendAndResume(change, removed);
     change.retired().forEach(index -> versions.get(index).stopAt(timeNs));
     for (String name : removed) {
       current.remove(name);
@@ -71,6 +77,26 @@ final class Linker {
     change.earlyStopsNs().forEach((index, stopNs) -> versions.get(index).stopAt(stopNs));
     draining.removeIf(version -> version.untilNs != Long.MAX_VALUE);
     connect(timeNs);
+  }
+
+  /** A suspended rule runs as if it had been removed, and a resumed one as if it were new. */
+  private void suspendAndResume(AppliedRules change, Set<String> removed) {
+    suspended.keySet().removeAll(removed);
+    for (Rule rule : List.copyOf(suspended.values())) {
+      if (!change.suspended().containsKey(rule.name())) {
+        suspended.remove(rule.name());
+        take(rule, change).infoFromNs.put(change.fromNs(), rule.info());
+      }
+    }
+    change
+        .suspended()
+        .forEach((name, reason) -> {
+          VersionHistory version = current.get(name);
+          if (version != null && removed.add(name)) {
+            suspended.put(name, version.latest);
+            version.suspension = reason;
+          }
+        });
   }
 
   /** Compiles every version, by index, and gives each event type its routes. */

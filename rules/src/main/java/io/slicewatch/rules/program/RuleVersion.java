@@ -169,6 +169,11 @@ public final class RuleVersion {
     return untilNs;
   }
 
+  /** Why its rule was suspended at {@link #removedNs}, or null if that was a removal. */
+  public @Nullable String suspension() {
+    return history.suspension;
+  }
+
   /** The time at which its rule was removed, if it was still running then. */
   public long removedNs() {
     return history.removedNs;

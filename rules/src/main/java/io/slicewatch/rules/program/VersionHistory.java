@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a history of rule changes does to one version of a rule. The {@link Linker} fills it in, and
@@ -55,6 +56,9 @@ final class VersionHistory {
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
   long removedNs = Long.MAX_VALUE;
+
+  /** Why its rule was suspended, if that is what removed it. */
+  @Nullable String suspension;
 
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;

@@ -4,8 +4,10 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.security.Role;
 import java.util.List;
@@ -39,6 +41,8 @@ final class RuleRoutes {
       List<String> sourceNotes,
       List<String> warnings) {}
 
+  record Names(@Nullable List<String> rules) {}
+
   record Rules(int change, Map<String, String> files) {}
 
   private final ClusterAccess cluster;
@@ -50,12 +54,30 @@ final class RuleRoutes {
   List<Route> routes() {
     return List.of(
         Route.read("/v1/rules", _ -> current()),
+        Route.admin("/v1/rules/suspend", call -> suspend(call, false)),
+        Route.admin("/v1/rules/resume", call -> suspend(call, true)),
         new Route("PUT", "/v1/rules", Role.ADMIN, 2 * RuleFile.MAX_BYTES, this::apply));
   }
 
   private Answer current() {
     Change change = cluster.map().inForce();
     return Answer.json(new Rules(change.number(), new TreeMap<>(change.ruleFiles())));
+  }
+
+  private Answer suspend(Call call, boolean resume) {
+    List<String> names = Call.required(call.json(Names.class).rules(), "rules");
+    // A node whose map is behind might not know of a rule that has just been applied.
+    cluster.control(new Request.CatchUp(), Reply.Done.class);
+    RuleSet rules = RulesInForce.ruleSetOf(cluster.view());
+    if (names.isEmpty()) {
+      throw HttpFailure.badRequest("rules must name at least one rule");
+    }
+    for (String name : names) {
+      if (rules.rule(Call.required(name, "rules")).isEmpty()) {
+        throw HttpFailure.badRequest("the cluster has no rule named " + name);
+      }
+    }
+    return Answer.json(cluster.control(new Request.SuspendRules(names, resume), Reply.Done.class));
   }
 
   private Answer apply(Call call) {

@@ -2,6 +2,7 @@ package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.ast.Rule;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matches the events that it has matched since its shards last started
  * @param lagMs how far behind the cluster's time it has been judged
+ * @param stepsPerSecond its work of late, in steps: events, timers, children, verdicts and doubt
+ * @param waitsFor why it is further behind than its shards, if it is
+ * @param suspended why it is suspended, if it is
  * @param undeclaredTypes its event types that are known to have no source
  * @param partial whether its counts and lag leave out some range of keys
  */
@@ -28,8 +32,14 @@ record RuleView(
     Map<String, Long> instancesByState,
     Map<String, Long> instancesByAge,
     @Nullable Long lagMs,
+    long stepsPerSecond,
+    @Nullable String waitsFor,
+    @Nullable String suspended,
     List<String> undeclaredTypes,
     boolean partial) {
+  static final String OWN_WORK = "its own work";
+
+  private static final int DEAREST = 5;
 
   static List<RuleView> of(Survey survey, RulesInForce rules) {
     List<ShardStatus> once = survey.oneCopyOfEachRange();
@@ -44,12 +54,16 @@ record RuleView(
             .collect(Collectors.groupingBy(rule -> rule, Collectors.counting()));
     long ranges = survey.hasEveryRange() ? once.size() : Long.MAX_VALUE;
     Predicate<String> hasNoSource = TypesInUse.hasNoSource(survey, rules);
+    Map<String, String> suspended =
+        survey.map().changes().isEmpty() ? Map.of() : survey.map().inForce().suspended();
     return rules.ruleSet().rules().stream()
         .map(rule ->
             of(
                 rule,
                 byName.getOrDefault(rule.name(), List.of()),
-                rangesByRule.getOrDefault(rule.name(), 0L) < ranges,
+                rangesByRule.getOrDefault(rule.name(), 0L) < ranges
+                    && !suspended.containsKey(rule.name()),
+                suspended.get(rule.name()),
                 hasNoSource,
                 survey.nowNs()))
         .toList();
@@ -58,6 +72,25 @@ record RuleView(
   /** Whether it is known to have no instance, and no match since its shards started. */
   boolean lacksMatches() {
     return !partial && matches == 0 && instances == 0;
+  }
+
+  /** The few rules with the most work, dearest first. */
+  static List<String> dearest(List<RuleView> rules) {
+    return rules.stream()
+        .filter(rule -> rule.stepsPerSecond > 0)
+        .sorted(Comparator.comparingLong(RuleView::stepsPerSecond).reversed())
+        .limit(DEAREST)
+        .map(RuleView::name)
+        .toList();
+  }
+
+  private static @Nullable String waitsFor(ShardStatus.RuleStatus rule) {
+    if (rule.isInStorm()) {
+      return OWN_WORK;
+    }
+    return rule.waitingLane() < 0
+        ? null
+        : "a source of " + rule.waitingType() + " in lane " + rule.waitingLane();
   }
 
   static Set<String> declaredTypes(Survey survey) {
@@ -70,6 +103,7 @@ record RuleView(
       Rule rule,
       List<ShardStatus.RuleStatus> parts,
       boolean partial,
+      @Nullable String suspended,
       Predicate<String> hasNoSource,
       long nowNs) {
     Map<String, Long> byState = new LinkedHashMap<>();
@@ -87,6 +121,12 @@ record RuleView(
         byState,
         byAge,
         Words.lagMs(nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
+        Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),
+        parts.stream()
+            .min(Comparator.comparingLong(ShardStatus.RuleStatus::cutNs))
+            .map(RuleView::waitsFor)
+            .orElse(null),
+        suspended,
         RulesInForce.typesOf(rule).stream().filter(hasNoSource).toList(),
         partial);
   }

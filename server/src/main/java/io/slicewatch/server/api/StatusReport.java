@@ -59,6 +59,7 @@ record StatusReport(
     @Nullable LogRow verdictLog,
     List<ShardRow> shards,
     List<RuleView> rules,
+    List<String> dearestRules,
     List<SourceView> sources,
     List<ShardLoad.HotKey> hotKeys,
     List<String> moves) {
@@ -123,17 +124,13 @@ record StatusReport(
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null
             : Integer.valueOf(controller.leader()),
-        once.stream()
-            .map(shard -> lagMs(survey, shard))
-            .filter(Objects::nonNull)
-            .max(Comparator.naturalOrder())
-            .orElse(null),
+        survey.slowestCopy().map(survey::lagMs).orElse(null),
         sum(survey.lanes().values(), LaneStatus::accepted),
         (int) sum(survey.lanes().values(), LaneStatus::openSources),
         sum(once, ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::bytes),
-        Waits.of(survey, sources),
+        Waits.of(survey, sources, ruleViews),
         Stream.concat(
                 VerdictWarnings.of(survey).stream(),
                 Waits.warnings(survey, rules, ruleViews).stream())
@@ -146,6 +143,7 @@ record StatusReport(
             .sorted(Comparator.comparing(ShardRow::first))
             .toList(),
         ruleViews,
+        RuleView.dearest(ruleViews),
         sources,
         hotKeys(once),
         controller == null ? List.of() : controller.moves());
@@ -186,12 +184,6 @@ record StatusReport(
                 rate.getKey().getFirst(), rate.getKey().getLast(), rate.getValue()))
         .sorted(Comparator.comparingDouble(ShardLoad.HotKey::eventsPerSecond).reversed())
         .toList();
-  }
-
-  private static @Nullable Long lagMs(Survey survey, ShardStatus shard) {
-    return shard.rules().isEmpty()
-        ? null
-        : Words.lagMs(survey.nowNs(), survey.nowNs() - shard.lagNs());
   }
 
   private static NodeRow nodeRow(Survey survey, Member member) {
@@ -258,7 +250,17 @@ record StatusReport(
     ShardStatus shard = survey.shards().get(copy.id());
     return shard == null
         ? new ShardRow(
-            copy.id(), copy.node(), first, last, copy.live(), "not answering", null, 0, 0, 0, 0)
+            copy.id(),
+            copy.node(),
+            first,
+            last,
+            copy.live(),
+            survey.busyShardsJudgedNs().containsKey(copy.id()) ? "busy" : "not answering",
+            survey.lagMs(copy),
+            0,
+            0,
+            0,
+            0)
         : new ShardRow(
             copy.id(),
             copy.node(),
@@ -266,7 +268,7 @@ record StatusReport(
             last,
             copy.live(),
             shard.phase(),
-            lagMs(survey, shard),
+            survey.lagMs(copy),
             shard.events(),
             shard.rows(),
             shard.bytes(),

@@ -17,6 +17,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the cluster's actors said about themselves at one moment. Those that did not answer in time
  * are missing.
+ *
+ * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer
  */
 record Survey(
     Reply.NodeView view,
@@ -46,6 +50,7 @@ record Survey(
     List<FeedMessage.Status> feeds,
     List<LogStatus> logs,
     Map<Long, ShardStatus> shards,
+    Map<Long, Long> busyShardsJudgedNs,
     VerdictMessage.@Nullable Summary verdicts) {
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
@@ -78,6 +83,8 @@ record Survey(
     map.shards()
         .forEach(
             copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
+    map.members()
+        .forEach(member -> ask.accept(Dispatcher.address(member.id()), new ShardStatus.Query()));
     return collect(view, map, cluster, questions);
   }
 
@@ -93,6 +100,7 @@ record Survey(
     List<FeedMessage.Status> feeds = new ArrayList<>();
     List<LogStatus> logs = new ArrayList<>();
     Map<Long, ShardStatus> shards = new TreeMap<>();
+    Map<Long, Long> judgedNs = new TreeMap<>();
     for (Question question : questions) {
       switch (ClusterAccess.await(question.reply())) {
         case ControllerStatus status -> controller = status;
@@ -102,10 +110,12 @@ record Survey(
         case FeedMessage.Status status -> feeds.add(status);
         case LogStatus status -> logs.add(status);
         case ShardStatus status -> shards.put(status.copy(), status);
+        case ShardStatus.Running running -> judgedNs.putAll(running.judgedNs());
         case VerdictMessage.Summary summary -> verdicts = summary;
         case null, default -> {}
       }
     }
+    judgedNs.keySet().removeAll(shards.keySet());
     return new Survey(
         view,
         map,
@@ -118,6 +128,7 @@ record Survey(
         feeds,
         logs,
         shards,
+        judgedNs,
         verdicts);
   }
 
@@ -134,6 +145,25 @@ record Survey(
   /** Cluster time, or 0 until this node has it. */
   long nowNs() {
     return view.services() == null ? 0 : view.services().clock().nowNs();
+  }
+
+  /** How far behind a copy's leading rule is, or null if that is not known. */
+  @Nullable Long lagMs(ShardCopy copy) {
+    ShardStatus shard = shards.get(copy.id());
+    if (shard == null) {
+      return Words.lagMs(nowNs(), Math.max(0, busyShardsJudgedNs.getOrDefault(copy.id(), 0L)));
+    }
+    return shard.rules().isEmpty() ? null : Words.lagMs(nowNs(), nowNs() - shard.lagNs());
+  }
+
+  /** The leading copy of the range that is furthest behind, if any copy's lag is known. */
+  Optional<ShardCopy> slowestCopy() {
+    Map<Long, Long> lagsMs = new TreeMap<>();
+    map.shards().forEach(copy -> lagsMs.compute(copy.id(), (_, _) -> lagMs(copy)));
+    Comparator<ShardCopy> byLag = Comparator.comparing(copy -> lagsMs.getOrDefault(copy.id(), 0L));
+    List<ShardCopy> known =
+        map.shards().stream().filter(copy -> lagsMs.containsKey(copy.id())).sorted(byLag).toList();
+    return cover(known).stream().max(byLag);
   }
 
   boolean hasEveryLane() {

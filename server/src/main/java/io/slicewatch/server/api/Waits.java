@@ -43,13 +43,14 @@ final class Waits {
   static final String OTHER_RELEASE =
       "some nodes run another release, which cannot work with this one. Restart them on the newer release";
 
+  private static final double LEAST_GAINING_SPEED = 1.05;
   private static final int MAX_SOURCES = 20;
   private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
 
   private Waits() {}
 
-  static List<Wait> of(Survey survey, List<SourceView> sources) {
+  static List<Wait> of(Survey survey, List<SourceView> sources, List<RuleView> rules) {
     if (survey.hearsOtherRelease()) {
       // Those nodes seem to be gone, and every other wait would advise going on without them.
       return List.of(Wait.onNodes(OTHER_RELEASE, List.of(), ""));
@@ -66,9 +67,13 @@ final class Waits {
     survey.map().shards().forEach(copy -> addShard(waits, copy, survey));
     survey.map().lanes().forEach(lane -> addLane(waits, lane, survey));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
-    if (waits.isEmpty()) {
+    if (waits.isEmpty()
+        || survey.lanes().values().stream()
+            .anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.SHARDS)) {
       addLag(waits, survey);
-    } else if (!survey.refusers().isEmpty()) {
+    }
+    rules.forEach(rule -> addRule(waits, rule, survey));
+    if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
           Collections.disjoint(wait.nodes(), survey.refusers())
               ? wait
@@ -160,6 +165,7 @@ final class Waits {
         .forEach(silent::add);
     map.shards().stream()
         .filter(copy -> copy.live() && !copy.leaving() && !survey.shards().containsKey(copy.id()))
+        .filter(copy -> !survey.busyShardsJudgedNs().containsKey(copy.id()))
         .forEach(copy -> silent.add(copy.node()));
     Map<Integer, Set<Integer>> answered =
         survey.logs().stream()
@@ -236,15 +242,41 @@ final class Waits {
 
   /** Checking can fall behind for reasons that no other wait knows of. */
   private static void addLag(List<Wait> waits, Survey survey) {
-    long lagNs =
-        survey.oneCopyOfEachRange().stream()
-            .filter(shard -> !shard.rules().isEmpty())
-            .mapToLong(ShardStatus::lagNs)
-            .max()
-            .orElse(0);
-    if (lagNs > NOTABLE_NS) {
+    ShardCopy slowest = survey.slowestCopy().orElse(null);
+    Long lagMs = slowest == null ? null : survey.lagMs(slowest);
+    if (slowest != null && lagMs != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
+      ShardStatus shard = survey.shards().get(slowest.id());
+      String outlook =
+          shard == null || shard.speed() < LEAST_GAINING_SPEED
+              ? "is not gaining"
+              : "at this pace will catch up in "
+                  + Math.round((double) lagMs / 1000 / (shard.speed() - 1))
+                  + " s";
       waits.add(
-          Wait.onNodes("checking is " + NANOSECONDS.toSeconds(lagNs) + " s behind", List.of(), ""));
+          Wait.onNodes("checking is " + lagMs / 1000 + " s behind, and " + outlook, List.of(), ""));
+    }
+  }
+
+  private static void addRule(List<Wait> waits, RuleView rule, Survey survey) {
+    String reason = null;
+    String command = "slicewatch rules suspend " + rule.name();
+    if (rule.suspended() != null) {
+      reason = "is suspended, because " + rule.suspended();
+      command = "slicewatch rules resume " + rule.name();
+    } else if (RuleView.OWN_WORK.equals(rule.waitsFor())
+        && rule.lagMs() != null
+        && rule.lagMs() - survey.slowestCopy().map(survey::lagMs).orElse(0L)
+            > NANOSECONDS.toMillis(NOTABLE_NS)) {
+      reason = "is " + rule.lagMs() / 1000 + " s behind, with more work than a rule's share";
+    }
+    if (reason != null) {
+      waits.add(
+          new Wait(
+              "rule " + rule.name() + " " + reason,
+              List.of(),
+              null,
+              List.of(rule.name()),
+              command));
     }
   }
 

@@ -132,6 +132,27 @@ public final class LoadHistory {
     return drained;
   }
 
+  /** The rules that every live copy of some range wants suspended, knowing the newest change. */
+  public Set<String> rulesToSuspend(ClusterMap map) {
+    Set<String> rules = new TreeSet<>();
+    for (Range range : Range.of(map)) {
+      List<List<String>> wanted =
+          range.copies().stream()
+              .filter(copy -> copy.live() && map.isUp(copy.node()))
+              .map(copy -> reports.get(copy.id()))
+              .map(load ->
+                  load == null || load.change() != map.inForce().number()
+                      ? List.<String>of()
+                      : load.rulesToSuspend())
+              .toList();
+      wanted.stream()
+          .flatMap(List::stream)
+          .filter(rule -> wanted.stream().allMatch(each -> each.contains(rule)))
+          .forEach(rules::add);
+    }
+    return rules;
+  }
+
   /** The earliest of the copies' {@link ShardLoad#runawayStopsNs}, less those that the map has. */
   public Map<Integer, Long> runawayStopsNs(ClusterMap map) {
     Map<Integer, Long> stopsNs = new TreeMap<>();

@@ -254,7 +254,9 @@ final class Model {
         truth.rowSplit,
         List.of(),
         List.of(),
-        Map.of());
+        Map.of(),
+        0,
+        List.of());
   }
 
   private Truth truthOf(PositionRange range) {
