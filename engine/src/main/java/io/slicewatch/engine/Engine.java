@@ -4,6 +4,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -40,9 +41,30 @@ public interface Engine extends Instances, AutoCloseable {
    * the first row or restore. All that reads the engine sees those instances too, but for {@link
    * #scanDue}. Events and timers do not reach them here.
    */
-  RingStore useRings();
+  default RingStore useRings() {
+    return useSieve().rings();
+  }
 
-  @Nullable RingStore rings();
+  default @Nullable RingStore rings() {
+    Sieve sieve = sieve();
+    return sieve == null ? null : sieve.rings();
+  }
+
+  /** Gives the engine {@linkplain #useRings rings}, and returns the sieve that an inbox uses. */
+  Sieve useSieve();
+
+  @Nullable Sieve sieve();
+
+  /** Whether a rule stays at its cut though it has work, so that another turn gets further. */
+  default boolean isBusy(int rule) {
+    Sieve sieve = sieve();
+    return races().isBusy(rule) || (sieve != null && sieve.isBusy(rule));
+  }
+
+  default boolean isBusy() {
+    Sieve sieve = sieve();
+    return races().isBusy() || (sieve != null && sieve.isBusy());
+  }
 
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
   void apply(EventBlock block, BitSet rules);

@@ -24,6 +24,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;
@@ -96,14 +97,15 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public RingStore useRings() {
+  public Sieve useSieve() {
     store.rings = new RingStore(this, bridge);
-    return store.rings;
+    store.sieve = new Sieve(this, store.rings);
+    return store.sieve;
   }
 
   @Override
-  public @Nullable RingStore rings() {
-    return store.rings;
+  public @Nullable Sieve sieve() {
+    return store.sieve;
   }
 
   @Override
