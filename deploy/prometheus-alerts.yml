@@ -38,6 +38,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} is {{ $value | humanizeDuration }} behind."
+      - alert: SlicewatchRuleSuspended
+        expr: max by (job, rule) (slicewatch_rule_suspended) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Rule {{ $labels.rule }} is suspended, and checks nothing."
       - alert: SlicewatchSourceSilent
         expr: sum by (job) (slicewatch_sources_behind{state="silent"}) > 0
         for: 5m

@@ -62,11 +62,6 @@ final class BusyParents {
     return parents.size() + marks.size();
   }
 
-  /** Returns false only if {@link #leavesUntried} is false of the binding with this hash. */
-  boolean mayConcern(int mask, int keysHash) {
-    return parents.size() > 0 || marks.mayConcern(mask, keysHash);
-  }
-
   boolean isBusy(Binding parent) {
     byte[] value = parents.get(parent);
     return value != null && ByteBuffer.wrap(value).getLong(Integer.BYTES) != 0;

@@ -65,7 +65,7 @@ final class RaceSearch {
   private final long cutNs;
   private final long horizonNs;
   private final Set<Searched> searched = new HashSet<>();
-  private final Map<List<Match>, Rivals> rivalsOfParts = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Match>, Rivals> rivalsOfParts = new IdentityHashMap<>();
   private long untilNs;
   private boolean isCutShort;
   private long mostEarlyNs;
@@ -264,7 +264,8 @@ final class RaceSearch {
       Binding binding = slices.bindingOf(one);
       if (!done.add(binding)) {
         continue;
-      } else if (otherMask != contest.mask()) {
+      }
+      if (otherMask != contest.mask()) {
         forEachChild(
             races, binding, true, child -> pickIfPartsRace(races, child, binding, otherMask));
       } else if (!isSafe(races, contest, binding)) {
@@ -299,8 +300,11 @@ final class RaceSearch {
   }
 
   private boolean race(int event, int other) {
+    int earlier = Math.min(event, other);
     int later = Math.max(event, other);
-    return block.timeNs(later) > cutNs && slices.race(Math.min(event, other), later);
+    return block.timeNs(later) > cutNs
+        && block.latestNs(earlier) > block.earliestNs(later)
+        && !SliceEvent.isProved(sources, block, earlier, later);
   }
 
   /** Where events are missing, the true instance may be in another state than the row. */

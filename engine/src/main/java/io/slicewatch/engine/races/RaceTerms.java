@@ -23,9 +23,14 @@ public final class RaceTerms {
 
   /** The bindings that a race has left in doubt or is being replayed for, or null for none. */
   public @Nullable KeptBindings kept() {
-    return races.raced.size() + races.picked.size() == 0
+    BusyParents busy = races.busy;
+    return races.raced.size() + races.picked.size() + busy.size() == 0
         ? null
-        : (mask, hash) -> races.raced.mayHave(mask, hash) || races.picked.mayHave(mask, hash);
+        : (mask, hash) ->
+            races.raced.mayHave(mask, hash)
+                || races.picked.mayHave(mask, hash)
+                || busy.parents.mayHave(mask, hash)
+                || busy.marks.mayHave(mask, hash);
   }
 
   /** The pairs whose order can matter, among the triggers of a whole binding's events. */

@@ -214,15 +214,14 @@ public final class Races implements Lookahead, VerdictSink {
       marking.set(rule, ofRule(rule).busy.size() > 0);
     }
     keeping.or(marking);
-    forEachStep(
-        around,
+    slices.forEachStep(
         marking,
         stretch,
         (route, event) -> ofRule(route.rule().index()).busy.step(route, around, event));
     int errorNs = ErrorGrade.errorNs(grade);
     if (errorNs > StoredTimes.USUAL_ERROR_NS) {
       // Late news in this very stretch must know of them.
-      forEachStep(around, rules, stretch, (route, event) -> noteOverhang(route, around, event));
+      slices.forEachStep(rules, stretch, (route, event) -> noteOverhang(route, around, event));
     }
     BitSet noting = new BitSet();
     rules.stream().filter(rule -> ofRule(rule).storedTimes().notes(errorNs)).forEach(noting::set);
@@ -233,7 +232,7 @@ public final class Races implements Lookahead, VerdictSink {
               ofRule(route.rule().index())
                   .storedTimes()
                   .note(route, around, event, stretch.cutNs());
-      whenApplied = () -> forEachStep(around, noting, stretch, note);
+      whenApplied = () -> slices.forEachStep(noting, stretch, note);
     }
   }
 
@@ -345,21 +344,6 @@ public final class Races implements Lookahead, VerdictSink {
   private void noteOverhang(Route route, EventBlock block, int event) {
     long timeNs = block.timeNs(event);
     engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
-  }
-
-  private void forEachStep(
-      EventBlock block, BitSet rules, Stretch stretch, ObjIntConsumer<Route> taker) {
-    for (int event = 0; !rules.isEmpty() && event < block.size(); event++) {
-      long timeNs = block.timeNs(event);
-      for (Route route : engine.program().type(block.type(event)).routes()) {
-        if (timeNs > stretch.cutNs()
-            && timeNs <= stretch.untilNs()
-            && rules.get(route.rule().index())
-            && route.appliesAt(timeNs)) {
-          taker.accept(route, event);
-        }
-      }
-    }
   }
 
   @Override

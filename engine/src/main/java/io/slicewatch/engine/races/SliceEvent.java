@@ -95,6 +95,16 @@ record SliceEvent(
         || Tags.proves(later.tag.timeNs(), later.tag.giver(), timeNs, incarnation, nameInTags);
   }
 
+  /** Whether a source or a tag shows that, for two events of a block. */
+  static boolean isProved(Sources sources, EventBlock block, int earlier, int later) {
+    long incarnation = sources.incarnation(block.source(earlier));
+    long name = sources.nameInTags(block.source(earlier));
+    return (incarnation == sources.incarnation(block.source(later))
+            && Sources.isOrdered(incarnation))
+        || Tags.proves(
+            block.tagNs(later), block.tagGiver(later), block.timeNs(earlier), incarnation, name);
+  }
+
   /** This event, for a child that has had it already but whose parents have not. */
   SliceEvent forLevels(int count) {
     return with(Math.min(levels, count), met, causes);

@@ -7,13 +7,14 @@ import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /** Reads the events of one binding out of a linked block. */
@@ -86,19 +87,17 @@ final class Slices {
         .toList();
   }
 
-  /** Whether neither bounds, a source nor a tag put one event of the block before a later one. */
-  boolean race(int earlier, int later) {
+  /** Visits the steps that some rules take in a stretch. */
+  void forEachStep(BitSet rules, SliceReplay.Stretch stretch, ObjIntConsumer<Route> taker) {
     EventBlock block = chains.block();
-    long incarnation = sources.incarnation(block.source(earlier));
-    return block.latestNs(earlier) > block.earliestNs(later)
-        && !(incarnation == sources.incarnation(block.source(later))
-            && Sources.isOrdered(incarnation))
-        && !Tags.proves(
-            block.tagNs(later),
-            block.tagGiver(later),
-            block.timeNs(earlier),
-            incarnation,
-            sources.nameInTags(block.source(earlier)));
+    for (int event = 0; !rules.isEmpty() && event < block.size(); event++) {
+      long timeNs = block.timeNs(event);
+      for (Route route : program.type(block.type(event)).routes()) {
+        if (stretch.holds(timeNs) && rules.get(route.rule().index()) && route.appliesAt(timeNs)) {
+          taker.accept(route, event);
+        }
+      }
+    }
   }
 
   List<SliceEvent> events(List<Match> matches) {

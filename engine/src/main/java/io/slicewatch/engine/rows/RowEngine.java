@@ -124,7 +124,7 @@ public final class RowEngine implements Engine {
 
   private void postpone(EventBlock block, int rule) {
     RuleRun run = run(rule);
-    int event = takeStop(run);
+    int event = run.takeStop();
     EventBlock rest = new EventBlock(block.size() - event);
     run.takenEvents.set(block.size());
     while (event < block.size()) {
@@ -134,12 +134,6 @@ public final class RowEngine implements Engine {
     }
     run.takenEvents.clear();
     interruptions.postpone(rule, new RestOfBlock(run, rest));
-  }
-
-  private static int takeStop(RuleRun run) {
-    int event = run.stoppedAtEvent;
-    run.stoppedAtEvent = 0;
-    return event;
   }
 
   /** The events of a block that one rule has yet to finish. */
@@ -164,7 +158,7 @@ public final class RowEngine implements Engine {
       }
       store.blocks++;
       loop.apply(block, next, only);
-      next = takeStop(run);
+      next = run.takeStop();
       return !interruptions.has(run.index);
     }
   }
@@ -177,10 +171,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public void charge(int rule, int steps) {
-    RuleRun run = runs[rule];
-    if (run != null) {
-      run.stepsInTurn += steps;
-    }
+    run(rule).stepsInTurn += steps;
   }
 
   @Override

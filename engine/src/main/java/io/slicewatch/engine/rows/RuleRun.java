@@ -101,4 +101,11 @@ final class RuleRun {
     }
     return digest;
   }
+
+  /** Returns the event at which the rule was interrupted, and forgets it. */
+  int takeStop() {
+    int event = stoppedAtEvent;
+    stoppedAtEvent = 0;
+    return event;
+  }
 }

@@ -39,7 +39,8 @@ class EarlyStopsTest {
     history.add(new AppliedRules(rest, removedNs, Set.of()));
     Program removed = Program.of(history, given.program.seed());
     history.add(
-        new AppliedRules(rest, removedNs + 1, Set.of(), Set.of(), Map.of(0, stopNs), Map.of(), null, true));
+        new AppliedRules(
+            rest, removedNs + 1, Set.of(), Set.of(), Map.of(0, stopNs), Map.of(), null, true));
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);

@@ -24,7 +24,7 @@ const nodeColumns = (leader) => [
 
 const laneState = (lane) => (lane.problem ? pill(lane.problem.replace(/^is /, ''), 'bad') : pill('accepting', 'good'));
 
-const isSilent = (shard) => shard.phase === 'not answering';
+const isSilent = (shard) => ['not answering', 'busy'].includes(shard.phase);
 
 function shardState(shard) {
   if (isSilent(shard)) return pill(shard.phase, 'bad');

@@ -15,6 +15,8 @@ const withBlindness = (rule, status) => ({ ...rule, isBlind: status.blind_rules.
 function flags(rule) {
   return [
     rule.isBlind && pill('blind', 'bad'),
+    rule.suspended && pill(`suspended: ${rule.suspended}`, 'bad'),
+    rule.waits_for && pill(`waits for ${rule.waits_for}`, 'warn'),
     rule.partial && pill('partly counted', 'warn'),
     !rule.partial && rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
     rule.undeclared_types.length > 0 && pill(`no source declares ${rule.undeclared_types.join(', ')}`, 'warn'),
@@ -27,6 +29,7 @@ const COLUMNS = [
   ['By state', (rule) => counted(rule.instances_by_state)],
   ['Instances', (rule) => total(rule.instances, rule.partial), true],
   ['Matches', (rule) => total(rule.matches, rule.partial), true],
+  ['Steps a second', (rule) => total(rule.steps_per_second, rule.partial), true],
   ['Lag', (rule) => total(rule.lag_ms, rule.partial, duration), true],
 ];
 

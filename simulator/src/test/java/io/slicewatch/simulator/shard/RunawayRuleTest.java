@@ -29,6 +29,8 @@ class RunawayRuleTest {
   /** More verdicts than the copies can keep, and a five-hundredth of those that are due. */
   private static final int MOST_WAITING = 480_000;
 
+  private static final int BATCHES_A_SECOND = 4;
+
   private static final String SOUND =
       """
       event job(id: key) event hold(id: key) event capture(id: key)
@@ -46,6 +48,8 @@ class RunawayRuleTest {
       new ShardRig(SOUND + RUNAWAY, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
   private final Application shop = rig.source("shop", "job", "hold", "capture");
   private final Map<Verdict, Set<Long>> copiesByGap = new HashMap<>();
+  private final Map<Integer, Integer> passing = new HashMap<>();
+  private boolean isTrickling;
 
   @BeforeEach
   void runAway() {
@@ -62,9 +66,11 @@ class RunawayRuleTest {
         });
     rig.world
         .network()
-        .setFilter((_, _, message) ->
+        .setFilter((from, _, message) ->
             message instanceof VerdictMessage.Publish publish
-                && VerdictBatch.ruleOf(publish.batch()).equals("nag"));
+                && VerdictBatch.ruleOf(publish.batch()).equals("nag")
+                && !(isTrickling
+                    && passing.merge(from.node(), 1, Integer::sum) <= BATCHES_A_SECOND));
     int logNode = rig.cluster.map().log(LogChain.VERDICTS).primary().node();
     // No message is lost inside a node.
     for (int choice = 0; rig.copies().stream().anyMatch(copy -> copy.node() == logNode); choice++) {
@@ -117,6 +123,34 @@ class RunawayRuleTest {
     assertThat(copiesByGap).containsOnlyKeys(gap);
     assertThat(rig.total(ShardStatus::digestsCompared)).isPositive();
     assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+  }
+
+  @Test
+  void itIsNotSuspendedWhileTheVerdictLogTakesNothing() {
+    rig.run(60);
+
+    assertThat(rig.cluster.map().inForce().suspended()).isEmpty();
+  }
+
+  @Test
+  void itIsSuspendedOnceItHasLostHalfAMinuteThoughItWorks() {
+    for (int second = 0;
+        second < 60 && rig.cluster.map().inForce().suspended().isEmpty();
+        second++) {
+      passing.clear();
+      isTrickling = true;
+      rig.run(1);
+    }
+    assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys("nag");
+    rig.run(6);
+    rig.world.network().setFilter((_, _, _) -> false);
+    rig.run(6);
+
+    assertThat(rig.total(ShardStatus::rows)).isZero();
+    assertHoldIsReported();
+    assertThat(copiesByGap.keySet())
+        .extracting(gap -> gap.gaps().getFirst().cause())
+        .contains("abandoned", "suspended");
   }
 
   private void assertHoldIsReported() {

@@ -1,0 +1,98 @@
+package io.slicewatch.simulator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** An operator stops one rule and starts it again, while another goes on. */
+class SuspendedRuleTest {
+  private static final String RULES =
+      """
+      event open(id: key) event hold(id: key) event capture(id: key)
+      rule settled per id { expect hold followed by capture within 2s }
+      rule once per id { expect open at most once in any 1m }
+      """;
+
+  private final ShardRig rig =
+      new ShardRig(RULES, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
+  private final Application shop = rig.source("shop", "open", "hold", "capture");
+
+  @AfterEach
+  void shutDown() {
+    rig.close();
+  }
+
+  @Test
+  void itReportsAGapAndNothingElseUntilItIsResumed() {
+    shop.emit("hold", Map.of("id", "forgotten"));
+    suspend(false);
+    Host host = rig.world.host(rig.copies().getFirst().node());
+    host.kill();
+    rig.cluster.boot(host);
+    List.of("hold", "open", "open").forEach(type -> shop.emit(type, Map.of("id", "meanwhile")));
+    apply(RULES + "# Only a comment is new.");
+    rig.run(20);
+
+    assertThat(rig.violated("once", "id")).containsExactly("meanwhile");
+    assertThat(rig.inconclusive())
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.rule().name()).isEqualTo("settled"))
+        .satisfies(gap -> assertThat(gap.gaps().getFirst().untilNs()).isEqualTo(Verdict.Gap.OPEN));
+
+    suspend(true);
+    rig.run(5);
+    shop.emit("hold", Map.of("id", "afterwards"));
+    rig.run(15);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("afterwards");
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+  }
+
+  @Test
+  void itsPastIsAGapOnceItIsResumed() {
+    assertThat(rig.operator.await(new Request.SuspendRules(List.of("once"), false))).isPresent();
+    shop.emit("open", Map.of("id", "a"));
+    rig.run(2);
+    assertThat(rig.operator.await(new Request.SuspendRules(List.of("once"), true))).isPresent();
+    rig.run(5);
+
+    assertThat(rig.inconclusive())
+        .extracting(gap -> gap.gaps().getFirst().cause())
+        .hasSize(2)
+        .containsOnlyOnce("suspended");
+  }
+
+  @Test
+  void anEditResumesIt() {
+    suspend(false);
+    apply(RULES.replace("2s", "1s"));
+    rig.run(5);
+    shop.emit("hold", Map.of("id", "h"));
+    rig.run(5);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("h");
+  }
+
+  private void suspend(boolean resume) {
+    assertThat(rig.operator.await(new Request.SuspendRules(List.of("settled"), resume)))
+        .get()
+        .isInstanceOf(Reply.Done.class);
+  }
+
+  private void apply(String text) {
+    assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", text), false, false)))
+        .get()
+        .isInstanceOf(Reply.Applied.class);
+  }
+}
