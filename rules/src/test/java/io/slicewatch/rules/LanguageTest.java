@@ -223,6 +223,7 @@ class LanguageTest {
           k { state s { on a fail "x" } state t { } }                      | 't' cannot be reached
           k { state s { on a or b on a fail "x" } }                        | never taken
           k { state s { on a -> t } state t { after 1s fail "x" -> t } }   | 't' never ends
+          k { state s { on a -> t } state t { on b -> done after 300ms fail "x" -> u } state u { after 200ms if true -> done after 200ms -> t } } | comes round every 500 ms
           k { state s { on a -> t } state t { after 1s fail "x" -> u } state u { after 1d -> done } } | 'u' cannot fail
           k, j { expect b followed by e within 1s }                        | 'e' cannot stop for the instance of {k}
           k, j { state s { on b -> t } state t { on e -> done after 1s -> u } state u { after 1s fail "x" -> done } } | 't' has a timer that 'e' cannot stop
