@@ -248,7 +248,7 @@ public final class HashIndex {
   }
 
   /** Returns 0 if the value is in no bucket. */
-  private long slot(int hash, int value) {
+  public long slot(int hash, int value) {
     long slot = find(hash);
     while (slot != 0 && Buckets.value(slot) != value) {
       slot = findNext(hash, slot);

@@ -32,6 +32,9 @@ public final class Memory {
   /** Up to this size, three words that may overlap cover a value with no loop. */
   private static final int THREE_WORDS = 3 * Long.BYTES;
 
+  /** Two usual keys together are up to this size. */
+  private static final int FIVE_WORDS = 5 * Long.BYTES;
+
   /** No address has more bits. Saying so lets the compiler drop the segment's bounds check. */
   private static final long ADDRESS = (1L << 48) - 1;
 
@@ -93,7 +96,10 @@ public final class Memory {
   /** Copies from an array into memory. */
   public static void write(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > THREE_WORDS) {
+    if (length > THREE_WORDS && length <= FIVE_WORDS) {
+      writeFiveWords(address, bytes, offset, last);
+      return;
+    } else if (last < 0 || length > THREE_WORDS) {
       writeAnyLength(address, bytes, offset, length);
       return;
     }
@@ -105,11 +111,29 @@ public final class Memory {
   /** Compares from the front, and reads at most seven bytes past the first that differs. */
   public static boolean matches(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > THREE_WORDS) {
+    if (length > THREE_WORDS && length <= FIVE_WORDS) {
+      return matchesFiveWords(address, bytes, offset, last);
+    } else if (last < 0 || length > THREE_WORDS) {
       return matchesAnyLength(address, bytes, offset, length);
     }
     return getLong(address) == word(bytes, offset)
         && getLong(address + (last >>> 1)) == word(bytes, offset + (last >>> 1))
+        && getLong(address + last) == word(bytes, offset + last);
+  }
+
+  private static void writeFiveWords(long address, byte[] bytes, int offset, int last) {
+    putLong(address, word(bytes, offset));
+    putLong(address + 8, word(bytes, offset + 8));
+    putLong(address + 16, word(bytes, offset + 16));
+    putLong(address + last - 8, word(bytes, offset + last - 8));
+    putLong(address + last, word(bytes, offset + last));
+  }
+
+  private static boolean matchesFiveWords(long address, byte[] bytes, int offset, int last) {
+    return getLong(address) == word(bytes, offset)
+        && getLong(address + 8) == word(bytes, offset + 8)
+        && getLong(address + 16) == word(bytes, offset + 16)
+        && getLong(address + last - 8) == word(bytes, offset + last - 8)
         && getLong(address + last) == word(bytes, offset + last);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.memory;
 
+import java.util.Objects;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -17,11 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class Slabs implements AutoCloseable {
   public static final int BLOCK_BYTES = 4096;
 
-  /** The size of a <em>run</em>, which is some blocks that follow one another. */
-  public static final int RUN_BYTES = 16 * BLOCK_BYTES;
+  /** A <em>run</em> is a power of two of blocks, aligned, and up to this size. */
+  public static final int MOST_RUN_BYTES = 64 * BLOCK_BYTES;
 
   static final int SLAB_SHIFT = 9;
-  private static final int RUN_BLOCKS = RUN_BYTES / BLOCK_BYTES;
   private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
   private static final int[] SMALL_SLAB_BLOCKS = {8, 32, 128};
 
@@ -39,8 +39,8 @@ public final class Slabs implements AutoCloseable {
 
   private final BitSet used = new BitSet();
 
-  /** The runs that have been found in use, and have had no block freed since. */
-  private final BitSet busyRuns = new BitSet();
+  /** By size, the runs that have been found in use, and have had no block freed since. */
+  private final @Nullable BitSet[] busyRuns = new BitSet[shiftOf(MOST_RUN_BYTES) + 1];
 
   private final long[] scratch = new long[BLOCK_BYTES / Long.BYTES];
   private long[] bases = new long[4];
@@ -74,28 +74,49 @@ public final class Slabs implements AutoCloseable {
     return index << SLAB_SHIFT;
   }
 
-  /** Returns the first block of the lowest free run. Its blocks are freed one by one. */
-  public int allocateRun() {
-    for (int run = busyRuns.nextClearBit(0); ; run = busyRuns.nextClearBit(run)) {
-      int first = run * RUN_BLOCKS;
+  /** Returns the first block of the lowest free run of a size. */
+  public int allocateRun(int bytes) {
+    int shift = shiftOf(bytes);
+    if (shift == 0) {
+      return allocate();
+    }
+    BitSet busy = Objects.requireNonNullElseGet(busyRuns[shift], BitSet::new);
+    busyRuns[shift] = busy;
+    int blocks = 1 << shift;
+    for (int run = busy.nextClearBit(0); ; run = busy.nextClearBit(run)) {
+      int first = run << shift;
       int nextUsed = used.nextSetBit(first);
-      busyRuns.set(run);
-      if ((first & (SLAB_BLOCKS - 1)) + RUN_BLOCKS <= blocksOf(first >>> SLAB_SHIFT)
-          && (nextUsed < 0 || nextUsed >= first + RUN_BLOCKS)) {
-        slab(first >>> SLAB_SHIFT).usedBlocks += RUN_BLOCKS;
-        used.set(first, first + RUN_BLOCKS);
-        usedBlocks += RUN_BLOCKS;
+      busy.set(run);
+      if ((first & (SLAB_BLOCKS - 1)) + blocks <= blocksOf(first >>> SLAB_SHIFT)
+          && (nextUsed < 0 || nextUsed >= first + blocks)) {
+        slab(first >>> SLAB_SHIFT).usedBlocks += blocks;
+        used.set(first, first + blocks);
+        usedBlocks += blocks;
         return first;
       }
     }
   }
 
+  private static int shiftOf(int runBytes) {
+    return Integer.numberOfTrailingZeros(runBytes / BLOCK_BYTES);
+  }
+
   public void free(int block) {
-    busyRuns.clear(block / RUN_BLOCKS);
-    slab(block >>> SLAB_SHIFT).usedBlocks--;
-    used.clear(block);
-    usedBlocks--;
-    lowestFree = Math.min(lowestFree, block);
+    freeRun(block, BLOCK_BYTES);
+  }
+
+  public void freeRun(int first, int bytes) {
+    int blocks = bytes / BLOCK_BYTES;
+    slab(first >>> SLAB_SHIFT).usedBlocks -= blocks;
+    used.clear(first, first + blocks);
+    usedBlocks -= blocks;
+    lowestFree = Math.min(lowestFree, first);
+    for (int shift = 1; shift < busyRuns.length; shift++) {
+      BitSet busy = busyRuns[shift];
+      if (busy != null) {
+        busy.clear(first >>> shift, ((first + blocks - 1) >>> shift) + 1);
+      }
+    }
   }
 
   public long address(int block) {
@@ -104,30 +125,20 @@ public final class Slabs implements AutoCloseable {
 
   /** Moves a block's contents lower if it alone could keep a slab, and returns its number. */
   public int settle(int block) {
-    return isLow(block) ? block : move(block, allocate(), 1);
+    return settleRun(block, BLOCK_BYTES);
   }
 
   /** Does the same for a run, if there is a free one that is lower. */
-  public int settleRun(int first) {
-    return isLow(first) || busyRuns.nextClearBit(0) * RUN_BLOCKS > first
-        ? first
-        : move(first, allocateRun(), RUN_BLOCKS);
-  }
-
-  private boolean isLow(int block) {
-    return block >>> SLAB_SHIFT
-        <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT);
-  }
-
-  /** Keeps the lower of two places for some blocks, of which the first has the contents. */
-  private int move(int from, int to, int blocks) {
-    if (to < from) {
-      Memory.copy(address(from), address(to), blocks * BLOCK_BYTES);
+  public int settleRun(int first, int bytes) {
+    if (first >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT)) {
+      return first;
     }
-    for (int block = 0; block < blocks; block++) {
-      free(Math.max(from, to) + block);
+    int other = allocateRun(bytes);
+    if (other < first) {
+      Memory.copy(address(first), address(other), bytes);
     }
-    return Math.min(from, to);
+    freeRun(Math.max(first, other), bytes);
+    return Math.min(first, other);
   }
 
   /**

@@ -68,7 +68,7 @@ final class RingFetcher {
     for (int i = 0; i < count; i++) {
       RingPage page = pages.of(refs[i]);
       long first = page.address(RingPages.numberOf(refs[i]));
-      long last = first + page.ring.rowBytes - 1;
+      long last = first + page.rowBytes - 1;
       lines[end++] = first & -Memory.LINE_BYTES;
       lines[end] = last & -Memory.LINE_BYTES;
       end += (int) (-((first ^ last) & -Memory.LINE_BYTES) >>> 63);

@@ -1,14 +1,15 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.memory.Memory;
-import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.DigestTerms;
+import java.util.function.LongToIntFunction;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some of a ring's rows, with all that expiry, counts and digests need to know of them, so that
- * none of those reads a row unless the page is expiring at that moment.
+ * Some of a ring's rows, with their number and the bounds of their times, so that expiry and counts
+ * read no row unless the page is expiring at that moment.
  *
  * <p>Rows are only appended, and are in no order of time. If they have parents, they are followed
  * by a Bloom filter of those.
@@ -43,17 +44,12 @@ final class RingPage {
 
   final RowRing ring;
   final int id;
+  final int rowBytes;
   final int bytes;
   final int capacity;
 
   /** Pages are made in order of this. */
   final long serial;
-
-  /**
-   * Sums over the rows that have not ended. Each term is the weight of the row's keys, times 1 or a
-   * timed stamp's time, times 1 or a number.
-   */
-  final long[] sums;
 
   /** For each timed stamp: the least time here, the greatest, and the least from here on. */
   private final long[] boundsNs;
@@ -77,6 +73,10 @@ final class RingPage {
   long filledAt;
 
   boolean isDropped;
+
+  /** Of the rows that have not ended, if they have been {@linkplain #sums asked for}. */
+  private @Nullable RowSums sums;
+
   @Nullable RingPage previous;
   @Nullable RingPage next;
   private @Nullable Claim claims;
@@ -85,12 +85,12 @@ final class RingPage {
     int filterBytes = FILTER_BYTES_PER_PARENT * ring.parentMasks.length;
     this.ring = ring;
     this.id = id;
+    this.rowBytes = ring.rowBytes;
     this.serial = serial;
     this.bytes = bytes;
     // Comparing a key may read a word past it.
     this.capacity = (bytes - 2 * Long.BYTES) / (ring.rowBytes + filterBytes);
     this.filterWords = Math.ceilDiv(capacity * filterBytes, Long.BYTES);
-    this.sums = new long[(1 + ring.timedStamps.length) * (1 + ring.shape.numbers)];
     this.boundsNs = new long[3 * ring.timedStamps.length];
     Arrays.setAll(boundsNs, i -> i % 3 == 1 ? Long.MIN_VALUE : Long.MAX_VALUE);
   }
@@ -106,30 +106,38 @@ final class RingPage {
   }
 
   long address(int number) {
-    return base + (long) number * ring.rowBytes;
+    return base + (long) number * rowBytes;
   }
 
   boolean isFull() {
     return count == capacity;
   }
 
-  /** Adds a row but for its keys, and returns its number. */
-  int append(long[] words, long weight) {
-    int number = count++;
-    long row = address(number);
-    ring.write(row, words);
-    int[] timedStamps = ring.timedStamps;
-    for (int timed = 0; timed < timedStamps.length; timed++) {
-      long timeNs = words[2 * timedStamps[timed]];
-      boundsNs[3 * timed + 1] = Math.max(boundsNs[3 * timed + 1], timeNs);
-      if (timeNs < boundsNs[3 * timed]) {
-        lower(timed, timeNs);
-      }
-    }
+  /** Takes in the row that has just been written after the last. */
+  void admit(long row, long weight) {
+    count++;
     rows++;
     ring.rows++;
     addTerms(row, weight);
-    return number;
+    int[] timedStamps = ring.timedStamps;
+    if (timedStamps.length == 1) {
+      widen(0, RowRing.timeNs(row, timedStamps[0]));
+    } else {
+      widenAll(row);
+    }
+  }
+
+  private void widenAll(long row) {
+    for (int timed = 0; timed < ring.timedStamps.length; timed++) {
+      widen(timed, RowRing.timeNs(row, ring.timedStamps[timed]));
+    }
+  }
+
+  private void widen(int timed, long timeNs) {
+    boundsNs[3 * timed + 1] = Math.max(boundsNs[3 * timed + 1], timeNs);
+    if (timeNs < boundsNs[3 * timed]) {
+      lower(timed, timeNs);
+    }
   }
 
   private void lower(int timed, long timeNs) {
@@ -139,16 +147,14 @@ final class RingPage {
     }
   }
 
-  /** Gives a row new words, unless its deadlines would change or a snapshot has yet to read it. */
-  boolean overwrite(int number, long[] words, long weight) {
-    long row = address(number);
-    if ((claims != null && number < claims.rows) || !ring.hasTimers(row, words)) {
-      return false;
-    }
-    addTerms(row, -weight);
-    ring.write(row, words);
-    addTerms(row, weight);
-    return true;
+  /** Says that the rows which have not ended have no earlier time in a timed stamp. */
+  void raiseLeast(int timed, long timeNs) {
+    boundsNs[3 * timed] = timeNs;
+  }
+
+  /** A row changes in place unless its deadlines would, or a snapshot has yet to read it. */
+  boolean mayOverwrite(int number, long[] words) {
+    return (claims == null || number >= claims.rows) && ring.hasTimers(address(number), words);
   }
 
   void end(int number, long weight) {
@@ -157,34 +163,40 @@ final class RingPage {
     RowRing.markEnded(row);
     rows--;
     ring.rows--;
+    if (claims != null) {
+      tellClaims(number);
+    }
+  }
+
+  private void tellClaims(int ended) {
     for (Claim claim = claims; claim != null; claim = claim.next) {
       claim.endedSince = claim.endedSince != null ? claim.endedSince : new BitSet(claim.rows);
-      claim.endedSince.set(number);
+      claim.endedSince.set(ended);
     }
   }
 
-  private void addTerms(long row, long weight) {
-    int[] timedStamps = ring.timedStamps;
-    int numbers = ring.shape.numbers;
-    int at = 0;
-    for (int timed = -1; timed < timedStamps.length; timed++) {
-      long term = timed < 0 ? weight : weight * RowRing.timeNs(row, timedStamps[timed]);
-      sums[at++] += term;
-      for (int number = 0; number < numbers; number++) {
-        sums[at++] += term * ring.number(row, number);
+  void addTerms(long row, long weight) {
+    ring.sums.add(row, weight);
+    if (sums != null) {
+      sums.add(row, weight);
+    }
+  }
+
+  /**
+   * Returns the page's share of its ring's sums, given the hash of a row's keys. Only a page that
+   * has expired for one rule and not for another keeps these for long.
+   */
+  RowSums sums(LongToIntFunction keysHash) {
+    if (sums == null) {
+      sums = new RowSums(ring);
+      for (int number = 0; number < count; number++) {
+        long row = address(number);
+        if (!RowRing.hasEnded(row)) {
+          sums.add(row, DigestTerms.weight(keysHash.applyAsInt(row), 0));
+        }
       }
     }
-  }
-
-  /** Returns the error grades of some words' stamps that are new to the page, as bits. */
-  int addGrades(long[] words) {
-    int all = grades;
-    for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
-      all |= 1 << RowImage.grade((int) words[2 * stamp + 1]);
-    }
-    int added = all ^ grades;
-    grades = all;
-    return added;
+    return sums;
   }
 
   long leastNs(int timed) {

@@ -9,17 +9,17 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages of all rings, by number. A row is named by a <em>ref</em>: its page's number in 20
- * bits, which is never 0, and its own in 12.
+ * The pages of all rings, by number. A row is named by a <em>ref</em>: its page's number in 18
+ * bits, which is never 0, and its own in 14.
  *
- * <p>A ring's first pages are single blocks, so that thousands of rules take little room. The rest
- * are runs of blocks, so that the records of a shard's pages stay in the cache.
+ * <p>A new page is up to an eighth of its ring. So thousands of small rings take little room, and
+ * a large one has so few pages that their records stay in the cache.
  */
 final class RingPages {
-  private static final int ROW_BITS = 12;
+  private static final int ROW_BITS = 14;
   private static final int MOST_PAGES = 1 << (Integer.SIZE - ROW_BITS);
-  private static final int SMALL_PAGES = 16;
-  private static final int LEAST_ROWS_IN_SMALL_PAGE = 8;
+  private static final int RING_SHARE = 8;
+  private static final int LEAST_ROWS = 8;
 
   /** Advances whenever someone wants to know later which pages have had rows added since. */
   long clock;
@@ -66,27 +66,39 @@ final class RingPages {
   RingPage add(RowRing ring, @Nullable RingPage next) {
     int id = used.nextClearBit(1);
     if (id >= MOST_PAGES) {
-      throw new IllegalStateException("one engine cannot hold more than 64 GiB of rows in rings");
+      throw new IllegalStateException("one engine's rings cannot have more pages than " + MOST_PAGES);
     } else if (id >= byId.length) {
       byId = Arrays.copyOf(byId, id + id / 2);
     }
-    boolean isSmall =
-        ring.pages < SMALL_PAGES && ring.rowBytes * LEAST_ROWS_IN_SMALL_PAGE <= Slabs.BLOCK_BYTES;
-    RingPage page =
-        new RingPage(ring, id, serials++, isSmall ? Slabs.BLOCK_BYTES : Slabs.RUN_BYTES);
+    long wanted = Math.max(ring.bytes / RING_SHARE, 2L * LEAST_ROWS * ring.rowBytes);
+    int bytes = Math.clamp(Long.highestOneBit(wanted), Slabs.BLOCK_BYTES, Slabs.MOST_RUN_BYTES);
+    RingPage page = new RingPage(ring, id, serials++, bytes);
     used.set(id);
     byId[id] = page;
     count++;
     ring.link(page, next);
-    int block = isSmall ? slabs.allocate() : slabs.allocateRun();
+    int block = slabs.allocateRun(bytes);
     page.start(block, slabs.address(block));
     return page;
   }
 
-  /** Notes the error grades of the words that a page has been given. */
-  void noteGrades(RingPage page, long[] words) {
-    for (int added = page.addGrades(words); added != 0; added &= added - 1) {
-      pagesByGrade[Integer.numberOfTrailingZeros(added)]++;
+  /** Whether the pages' numbers are running out. */
+  boolean isCrowded() {
+    return count > MOST_PAGES / 4 * 3;
+  }
+
+  /** Writes the words of one of a page's rows. */
+  void write(RingPage page, long row, long[] words) {
+    int added = page.ring.write(row, words) & ~page.grades;
+    if (added != 0) {
+      page.grades |= added;
+      countGrades(added, 1);
+    }
+  }
+
+  private void countGrades(int grades, int change) {
+    for (int rest = grades; rest != 0; rest &= rest - 1) {
+      pagesByGrade[Integer.numberOfTrailingZeros(rest)] += change;
     }
   }
 
@@ -98,14 +110,12 @@ final class RingPages {
     return grade;
   }
 
-  /** Takes a page out of its ring. The index must name none of its rows. */
+  /** Takes a page out of its ring. The index and the ring's sums must have none of its rows. */
   void drop(RingPage page) {
     page.ring.rows -= page.rows;
     page.ring.unlink(page);
     page.isDropped = true;
-    for (int grades = page.grades; grades != 0; grades &= grades - 1) {
-      pagesByGrade[Integer.numberOfTrailingZeros(grades)]--;
-    }
+    countGrades(page.grades, -1);
     used.clear(page.id);
     byId[page.id] = null;
     count--;
@@ -119,16 +129,13 @@ final class RingPages {
 
   private void freeIfUnused(RingPage page) {
     if (page.isDropped && !page.isClaimed()) {
-      for (int block = 0; block < page.bytes / Slabs.BLOCK_BYTES; block++) {
-        slabs.free(page.block + block);
-      }
+      slabs.freeRun(page.block, page.bytes);
     }
   }
 
   /** See {@link Slabs#settle}. */
   void settle(RingPage page) {
-    page.block =
-        page.bytes == Slabs.BLOCK_BYTES ? slabs.settle(page.block) : slabs.settleRun(page.block);
+    page.block = slabs.settleRun(page.block, page.bytes);
     page.base = slabs.address(page.block);
   }
 

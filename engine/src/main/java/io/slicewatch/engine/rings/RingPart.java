@@ -42,6 +42,9 @@ final class RingPart {
   /** No page before this one has a live instance. Null stands for the ring's first. */
   private @Nullable RingPage firstPage;
 
+  /** Nor has any of that page's rows before this one. */
+  private int firstRow;
+
   RingPart(RowRing ring, ShapePart part, RingCuts cuts) {
     RuleFamily family = ring.shape.family;
     RuleVersion version = family.rule(part.member());
@@ -104,6 +107,7 @@ final class RingPart {
     RingPage page = firstPage != null ? firstPage : ring.first;
     while (page != null && page.next != null && isSpent(page)) {
       page = page.next;
+      firstRow = 0;
     }
     firstPage = page;
     return page;
@@ -111,7 +115,10 @@ final class RingPart {
 
   /** Call this when a page goes, or its rows move to the one before. */
   void replaceFirstPage(RingPage old, @Nullable RingPage successor) {
-    firstPage = old.equals(firstPage) ? successor : firstPage;
+    if (old.equals(firstPage)) {
+      firstPage = successor;
+      firstRow = 0;
+    }
   }
 
   /**
@@ -136,16 +143,39 @@ final class RingPart {
   }
 
   private boolean visitDue(RingPage page, long afterNs, long untilNs, RowVisitor visitor) {
-    for (int number = 0; number < page.count; number++) {
+    int first = skipExpired(page);
+    long leastNs = Long.MAX_VALUE;
+    for (int number = first; number < page.count; number++) {
       long row = page.address(number);
       if (!RowRing.hasEnded(row)) {
         long deadlineNs = deadlineNs(row);
         if (deadlineNs > afterNs && deadlineNs <= untilNs && !visitor.visit(page, number)) {
           return false;
+        } else if (timed >= 0 && !RowRing.hasEnded(row)) {
+          leastNs = Math.min(leastNs, RowRing.timeNs(row, part.entered()));
         }
       }
     }
+    // The rows that were skipped may have expired for this rule and not have ended.
+    if (timed >= 0 && firstDeadlineNs(page) > cutNs()) {
+      page.raiseLeast(timed, leastNs);
+    }
     return true;
+  }
+
+  /** Returns the first of a page's rows that may have a live instance. */
+  private int skipExpired(RingPage page) {
+    if (!page.equals(firstPage)) {
+      return 0;
+    }
+    while (firstRow < page.count && !hasLive(page.address(firstRow))) {
+      firstRow++;
+    }
+    return firstRow;
+  }
+
+  private boolean hasLive(long row) {
+    return !RowRing.hasEnded(row) && isLive(row);
   }
 
   /** Returns how many of a page's instances are live. */
@@ -157,8 +187,7 @@ final class RingPart {
     }
     int count = 0;
     for (int number = 0; number < page.count; number++) {
-      long row = page.address(number);
-      count += !RowRing.hasEnded(row) && isLive(row) ? 1 : 0;
+      count += hasLive(page.address(number)) ? 1 : 0;
     }
     return count;
   }
@@ -171,50 +200,63 @@ final class RingPart {
     return count;
   }
 
-  /** Returns what the live instances add to the rule's digest, given the hash of a row's keys. */
+  /**
+   * Returns what the live instances add to the rule's digest, given the hash of a row's keys. That
+   * is what all the rows add, less those that have expired.
+   */
   long digest(LongToIntFunction keysHash) {
-    long digest = 0;
-    for (RingPage page = firstPage(); page != null; page = page.next) {
-      digest += isSpent(page) ? 0 : digest(page, keysHash);
+    RingPage first = ring.first;
+    if (first == null || cutNs() == RingCuts.STOPPED) {
+      return 0;
+    } else if (!mayBeDue(first, Timer.NEVER - 1)) {
+      return weights(ring.sums, -1) * DigestTerms.factor(part.state(), Timer.NEVER);
+    }
+    long digest = digest(ring.sums);
+    for (RingPage page = first; page != null; page = page.next) {
+      if (page.rows == 0) {
+        continue;
+      }
+      if (isSpent(page)) {
+        digest -= digest(page.sums(keysHash));
+      } else if (firstDeadlineNs(page) <= cutNs() || lastDeadlineNs(page) == Timer.NEVER) {
+        digest += correction(page, keysHash);
+      }
     }
     return digest;
   }
 
-  private long digest(RingPage page, LongToIntFunction keysHash) {
-    if (timed < 0) {
-      return weights(page, 0) * DigestTerms.factor(part.state(), Timer.NEVER);
-    } else if (firstDeadlineNs(page) <= cutNs() || lastDeadlineNs(page) == Timer.NEVER) {
-      return digestOfRows(page, keysHash);
-    }
+  /** Returns what some rows add if none has expired, and no deadline is past the end of time. */
+  private long digest(RowSums sums) {
     long factorPerNs = DigestTerms.factor(0, 1) - DigestTerms.factor(0, 0);
-    return weights(page, 0) * DigestTerms.factor(part.state(), part.durationNs())
-        + weights(page, 1 + timed) * factorPerNs;
+    return weights(sums, -1) * DigestTerms.factor(part.state(), part.durationNs())
+        + weights(sums, timed) * factorPerNs;
   }
 
-  /** Sums the weights of a page's instances, each times 1 or a time. */
-  private long weights(RingPage page, int times) {
-    int at = times * (1 + multipliers.length);
-    long sum = (2 * initialHash + 1) * page.sums[at];
+  /** Sums the weights of some rows' instances, each times 1 or a timed stamp's time. */
+  private long weights(RowSums sums, int times) {
+    long sum = (2 * initialHash + 1) * sums.of(times, -1);
     for (int number = 0; number < multipliers.length; number++) {
-      sum += 2 * multipliers[number] * page.sums[at + 1 + number];
+      sum += 2 * multipliers[number] * sums.of(times, number);
     }
     return sum;
   }
 
-  private long digestOfRows(RingPage page, LongToIntFunction keysHash) {
-    long digest = 0;
+  /** Returns by how much a page's rows differ from that. */
+  private long correction(RingPage page, LongToIntFunction keysHash) {
+    long correction = 0;
     for (int number = 0; number < page.count; number++) {
       long row = page.address(number);
-      if (!RowRing.hasEnded(row) && isLive(row)) {
+      long assumed =
+          DigestTerms.factor(part.state(), RowRing.timeNs(row, part.entered()) + part.durationNs());
+      long factor = isLive(row) ? DigestTerms.factor(part.state(), deadlineNs(row)) : 0;
+      if (factor != assumed && !RowRing.hasEnded(row)) {
         long variablesHash = initialHash;
         for (int i = 0; i < multipliers.length; i++) {
           variablesHash += multipliers[i] * ring.number(row, i);
         }
-        digest +=
-            DigestTerms.weight(keysHash.applyAsInt(row), variablesHash)
-                * DigestTerms.factor(part.state(), deadlineNs(row));
+        correction += DigestTerms.weight(keysHash.applyAsInt(row), variablesHash) * (factor - assumed);
       }
     }
-    return digest;
+    return correction;
   }
 }

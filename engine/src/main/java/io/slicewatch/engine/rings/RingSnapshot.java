@@ -40,7 +40,7 @@ public final class RingSnapshot implements AutoCloseable {
   static final int ORIGIN_ROTATION = 8;
 
   /** A piece reads no more than this, however few of the rows are in the range. */
-  private static final int MOST_READ_BYTES = 16 * Slabs.RUN_BYTES;
+  private static final int MOST_READ_BYTES = 4 * Slabs.MOST_RUN_BYTES;
 
   private final RingStore store;
   private final Sources sources;

@@ -69,6 +69,11 @@ public final class RingStore {
   private long[] matchesByRule = {};
   private int rowsLeft;
 
+  /** The row that was found last and its slot in the index, or 0 once the index has changed. */
+  private int foundRef;
+
+  private long foundSlot;
+
   /** Use {@link Engine#useRings}. */
   public RingStore(Engine engine, EngineRows engineRows) {
     this.engine = engine;
@@ -105,7 +110,7 @@ public final class RingStore {
    * can send them to disk.
    */
   public boolean hasRoom() {
-    return !engine.spillSpace().budget().isTight();
+    return !engine.spillSpace().budget().isTight() && !pages.isCrowded();
   }
 
   /** Overlaps the cache misses that finding and putting some rows would have. */
@@ -125,9 +130,11 @@ public final class RingStore {
       int ref = Buckets.value(slot);
       RingPage page = pages.of(ref);
       RowRing ring = page.ring;
-      if (ring.shape.family.id == family.id
+      if (ring.familyId == family.id
           && length <= ring.keyBytes
           && Memory.matches(page.address(RingPages.numberOf(ref)) + ring.keyAt, key, at, length)) {
+        foundRef = ref;
+        foundSlot = slot;
         return Integer.toUnsignedLong(ref);
       }
     }
@@ -147,49 +154,77 @@ public final class RingStore {
    */
   public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
     long weight = DigestTerms.weight((int) hash, 0);
-    int old = (int) place;
-    if (place != NONE) {
-      RingPage page = pages.of(old);
-      int number = RingPages.numberOf(old);
-      if (page.ring.shape.id == row.shape.id && page.overwrite(number, row.words, weight)) {
-        pages.noteGrades(page, row.words);
-        return place;
-      }
-      page.end(number, weight);
-      if (page.rows == 0) {
-        tidier.emptied(page);
-      }
-    }
-    if (row.shape.members == 0) {
-      if (place != NONE) {
-        index.remove(indexHash(hash), old);
-      }
-      return NONE;
-    }
-    RowRing ring = ring(row.shape, length);
-    RingPage last = ring.last;
-    RingPage page = last == null || last.isFull() ? pages.add(ring, null) : last;
-    int ref = append(page, weight, key, at, length, row.words);
     if (place == NONE) {
-      index.add(indexHash(hash), ref);
-    } else {
-      index.replace(indexHash(hash), old, ref);
+      return row.shape.members == 0 ? NONE : insert(hash, key, at, length, row);
     }
+    RingPage page = pages.of((int) place);
+    int number = RingPages.numberOf((int) place);
+    if (page.ring.shape.id == row.shape.id && page.mayOverwrite(number, row.words)) {
+      overwrite(page, page.address(number), row.words, weight);
+      return place;
+    }
+    page.end(number, weight);
+    if (page.rows == 0) {
+      tidier.emptied(page);
+    }
+    int ref =
+        row.shape.members == 0 ? 0 : append(lastPage(row.shape, length), weight, key, at, length, row.words);
+    relink(indexHash(hash), (int) place, ref);
     return Integer.toUnsignedLong(ref);
+  }
+
+  private long insert(long hash, byte[] key, int at, int length, RowImage row) {
+    long weight = DigestTerms.weight((int) hash, 0);
+    int ref = append(lastPage(row.shape, length), weight, key, at, length, row.words);
+    foundRef = 0;
+    index.add(indexHash(hash), ref);
+    return Integer.toUnsignedLong(ref);
+  }
+
+  private void overwrite(RingPage page, long row, long[] words, long weight) {
+    page.addTerms(row, -weight);
+    pages.write(page, row, words);
+    page.addTerms(row, weight);
+  }
+
+  /** Has the index name another row in place of one, or with 0 none. */
+  void relink(int indexHash, int old, int ref) {
+    long slot = old == foundRef ? foundSlot : index.slot(indexHash, old);
+    foundRef = 0;
+    if (ref == 0) {
+      index.removeAt(slot, indexHash);
+    } else {
+      Buckets.replace(slot, ref);
+    }
+  }
+
+  /** Returns the page for a new row. */
+  private RingPage lastPage(RowShape shape, int keyLength) {
+    RowRing ring = ring(shape, keyLength);
+    RingPage last = ring.last;
+    return last == null || last.isFull() ? pages.add(ring, null) : last;
   }
 
   /** Adds a row to a page that has room, and returns its ref. */
   int append(RingPage page, long weight, byte[] key, int at, int length, long[] words) {
     RowRing ring = page.ring;
-    int number = page.append(words, weight);
-    Memory.write(page.address(number) + ring.keyAt, key, at, length);
-    for (int mask : ring.parentMasks) {
-      page.addParent(RowKey.hash(program, key, at, ring.fullMask, mask));
+    int number = page.count;
+    long row = page.address(number);
+    pages.write(page, row, words);
+    Memory.write(row + ring.keyAt, key, at, length);
+    page.admit(row, weight);
+    if (ring.parentMasks.length > 0) {
+      addParents(page, key, at);
     }
-    pages.noteGrades(page, words);
-    page.filledAt = pages.clock;
     appended++;
     return RingPages.ref(page, number);
+  }
+
+  private void addParents(RingPage page, byte[] key, int at) {
+    for (int mask : page.ring.parentMasks) {
+      page.addParent(RowKey.hash(program, key, at, page.ring.fullMask, mask));
+    }
+    page.filledAt = pages.clock;
   }
 
   private RowRing ring(RowShape shape, int keyLength) {
@@ -408,6 +443,7 @@ public final class RingStore {
    * memory is full, it hands over the oldest rows.
    */
   public void tidy() {
+    foundRef = 0;
     tidier.tidy();
   }
 

@@ -104,11 +104,14 @@ final class RingTidier {
   }
 
   private void drop(RingPage page) {
-    forEachRow(
-        page,
-        (number, hash) ->
-            store.index.remove(RingStore.indexHash(hash), RingPages.ref(page, number)));
+    forEachRow(page, (number, hash) -> forget(page, number, hash, 0));
     store.pages.drop(page);
+  }
+
+  /** Takes a row out of the sums, and has the index name its copy, if it has one. */
+  private void forget(RingPage page, int number, long hash, int copy) {
+    page.ring.sums.add(page.address(number), -DigestTerms.weight((int) hash, 0));
+    store.relink(RingStore.indexHash(hash), RingPages.ref(page, number), copy);
   }
 
   /** Moves a page's rows to the one before it, or to a new one in its place. */
@@ -127,13 +130,13 @@ final class RingTidier {
           key.load(ring, row);
           long weight = DigestTerms.weight((int) hash, 0);
           int ref = store.append(target, weight, key.bytes, 0, key.length, image.words);
-          store.index.replace(RingStore.indexHash(hash), RingPages.ref(page, number), ref);
+          forget(page, number, hash, ref);
         });
     store.pages.drop(page);
   }
 
   private boolean isMemoryFull() {
-    return store.engine.spillSpace().budget().isFull();
+    return store.engine.spillSpace().budget().isFull() || store.pages.isCrowded();
   }
 
   /** A rule that is interrupted has events to come that its rows here have already had. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.ShapePart;
@@ -27,6 +28,9 @@ final class RowRing {
 
   final RowShape shape;
   final RingPart[] parts;
+  final int familyId;
+  final int stamps;
+  final int numbers;
   final int fullMask;
   final int numbersAt;
   final int keyAt;
@@ -39,12 +43,17 @@ final class RowRing {
   /** The masks of the events that reach these rows and lack one of their keys. */
   final int[] parentMasks;
 
+  /** Of the rows that have not ended. */
+  final RowSums sums;
+
   /** The shape's ring for keys of another length. */
   final @Nullable RowRing sibling;
 
   @Nullable RingPage first;
   @Nullable RingPage last;
-  int pages;
+
+  /** The size of its pages. */
+  long bytes;
 
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
@@ -52,6 +61,9 @@ final class RowRing {
   RowRing(RowShape shape, int keyBytes, @Nullable RowRing sibling, RingCuts cuts) {
     this.shape = shape;
     this.sibling = sibling;
+    this.familyId = shape.family.id;
+    this.stamps = shape.stamps;
+    this.numbers = shape.numbers;
     this.fullMask = shape.family.fullMask();
     this.numbersAt = shape.stamps * STAMP_BYTES;
     this.keyAt = numbersAt + shape.numbers * Long.BYTES;
@@ -65,6 +77,7 @@ final class RowRing {
             .sorted()
             .toArray();
     this.parentMasks = shape.family.parentMasks();
+    this.sums = new RowSums(this);
     this.parts = new RingPart[shape.parts.length];
     Arrays.setAll(parts, i -> new RingPart(this, shape.parts[i], cuts));
   }
@@ -95,27 +108,65 @@ final class RowRing {
     return Memory.getLong(row + numbersAt + (long) number * Long.BYTES);
   }
 
-  /** Reads a row's words, as a {@link io.slicewatch.engine.paths.RowImage} has them. */
+  /**
+   * Reads a row's words, as a {@link RowImage} has them. Nearly all rows have one or two stamps and
+   * at most one number, and a loop would take twice as long for those.
+   */
   void read(long row, long[] words) {
-    int stamps = shape.stamps;
-    for (int stamp = 0; stamp < stamps; stamp++) {
-      words[2 * stamp] = timeNs(row, stamp);
-      words[2 * stamp + 1] = origin(row, stamp);
+    readStamp(row, words, 0);
+    if (stamps > 1) {
+      readStamp(row, words, 1);
     }
-    for (int number = 0; number < shape.numbers; number++) {
+    if (numbers > 0) {
+      words[2 * stamps] = number(row, 0);
+    }
+    if (stamps > 2 || numbers > 1) {
+      readRest(row, words);
+    }
+  }
+
+  private void readRest(long row, long[] words) {
+    for (int stamp = 2; stamp < stamps; stamp++) {
+      readStamp(row, words, stamp);
+    }
+    for (int number = 1; number < numbers; number++) {
       words[2 * stamps + number] = number(row, number);
     }
   }
 
-  void write(long row, long[] words) {
-    int stamps = shape.stamps;
-    for (int stamp = 0; stamp < stamps; stamp++) {
-      Memory.putLong(row + (long) stamp * STAMP_BYTES, words[2 * stamp]);
-      Memory.putInt(row + (long) stamp * STAMP_BYTES + Long.BYTES, (int) words[2 * stamp + 1]);
+  private static void readStamp(long row, long[] words, int stamp) {
+    words[2 * stamp] = timeNs(row, stamp);
+    words[2 * stamp + 1] = origin(row, stamp);
+  }
+
+  /** Writes a row's words, and returns a bit for each error grade among them. */
+  int write(long row, long[] words) {
+    int grades = writeStamp(row, words, 0);
+    if (stamps > 1) {
+      grades |= writeStamp(row, words, 1);
     }
-    for (int number = 0; number < shape.numbers; number++) {
+    if (numbers > 0) {
+      Memory.putLong(row + numbersAt, words[2 * stamps]);
+    }
+    return stamps > 2 || numbers > 1 ? grades | writeRest(row, words) : grades;
+  }
+
+  private int writeRest(long row, long[] words) {
+    int grades = 0;
+    for (int stamp = 2; stamp < stamps; stamp++) {
+      grades |= writeStamp(row, words, stamp);
+    }
+    for (int number = 1; number < numbers; number++) {
       Memory.putLong(row + numbersAt + (long) number * Long.BYTES, words[2 * stamps + number]);
     }
+    return grades;
+  }
+
+  private static int writeStamp(long row, long[] words, int stamp) {
+    int origin = (int) words[2 * stamp + 1];
+    Memory.putLong(row + (long) stamp * STAMP_BYTES, words[2 * stamp]);
+    Memory.putInt(row + (long) stamp * STAMP_BYTES + Long.BYTES, origin);
+    return 1 << RowImage.grade(origin);
   }
 
   /** Whether a row's timers count from the times that some words have. */
@@ -153,7 +204,7 @@ final class RowRing {
     page.next = next;
     join(page.previous, page);
     join(page, next);
-    pages++;
+    bytes += page.bytes;
   }
 
   void unlink(RingPage page) {
@@ -161,7 +212,7 @@ final class RowRing {
       part.replaceFirstPage(page, page.next != null ? page.next : page.previous);
     }
     join(page.previous, page.next);
-    pages--;
+    bytes -= page.bytes;
   }
 
   private void join(@Nullable RingPage left, @Nullable RingPage right) {
