@@ -5,7 +5,9 @@ public interface EngineRows {
   boolean hasAny(int rule);
 
   /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */
-  boolean has(int rule, int hash, byte[] key, int at);
+  boolean mayHave(int rule, int hash);
+
+  boolean has(int rule, byte[] key, int at);
 
   /** Gives a row to an instance whose binding has none. */
   void add(RingInstance instance);

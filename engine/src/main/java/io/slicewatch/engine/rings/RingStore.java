@@ -123,6 +123,11 @@ public final class RingStore {
     return (int) (hash ^ hash >>> Integer.SIZE);
   }
 
+  /** Returns false if no row has a hash. It reads only the index, and is seldom wrongly true. */
+  public boolean mayHave(long hash) {
+    return index.find(indexHash(hash)) != 0;
+  }
+
   /** Returns the place of a family's row for some keys. Its instances may have expired. */
   public long find(long hash, RuleFamily family, byte[] key, int at, int length) {
     int sought = indexHash(hash);
@@ -358,13 +363,23 @@ public final class RingStore {
     return false;
   }
 
+  /** Returns how many pages a search for a rule's children asks. Each has up to 256 KiB of rows. */
+  public int pageCount(int rule) {
+    return partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
+  }
+
   public boolean engineHasRows(int rule) {
     return engineRows.hasAny(rule);
   }
 
+  /** Returns false if the engine has no row whose keys have a hash, the low half of a row's. */
+  public boolean engineMayHaveRow(int rule, int hash) {
+    return engineRows.mayHave(rule, hash);
+  }
+
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
   public boolean engineHasRow(int rule, int hash, byte[] key, int at) {
-    return engineRows.has(rule, hash, key, at);
+    return engineRows.mayHave(rule, hash) && engineRows.has(rule, key, at);
   }
 
   /**

@@ -51,6 +51,7 @@ final class RowRing {
 
   @Nullable RingPage first;
   @Nullable RingPage last;
+  int pages;
 
   /** The size of its pages. */
   long bytes;
@@ -204,6 +205,7 @@ final class RowRing {
     page.next = next;
     join(page.previous, page);
     join(page, next);
+    pages++;
     bytes += page.bytes;
   }
 
@@ -212,6 +214,7 @@ final class RowRing {
       part.replaceFirstPage(page, page.next != null ? page.next : page.previous);
     }
     join(page.previous, page.next);
+    pages--;
     bytes -= page.bytes;
   }
 

@@ -29,11 +29,15 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
-  public boolean has(int rule, int hash, byte[] key, int at) {
+  public boolean mayHave(int rule, int hash) {
     RuleRun run = engine.runIfStarted(rule);
-    return run != null
-        && run.tables[0].index.mayHave(hash)
-        && find(run.tables[0], key, at) != RowStore.NONE;
+    return run != null && run.tables[0].index.mayHave(hash);
+  }
+
+  @Override
+  public boolean has(int rule, byte[] key, int at) {
+    RuleRun run = engine.runIfStarted(rule);
+    return run != null && find(run.tables[0], key, at) != RowStore.NONE;
   }
 
   private int find(Table table, byte[] key, int at) {
