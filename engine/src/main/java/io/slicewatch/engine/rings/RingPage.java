@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.DigestTerms;
-import java.util.function.LongToIntFunction;
+import io.slicewatch.engine.memory.Memory;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The pages of all rings, by number. A row is named by a <em>ref</em>: its page's number in 18
  * bits, which is never 0, and its own in 14.
  *
- * <p>A new page is up to an eighth of its ring. So thousands of small rings take little room, and
- * a large one has so few pages that their records stay in the cache.
+ * <p>A new page is up to an eighth of its ring. So thousands of small rings take little room, and a
+ * large one has so few pages that their records stay in the cache.
  */
 final class RingPages {
   private static final int ROW_BITS = 14;
@@ -66,7 +66,8 @@ final class RingPages {
   RingPage add(RowRing ring, @Nullable RingPage next) {
     int id = used.nextClearBit(1);
     if (id >= MOST_PAGES) {
-      throw new IllegalStateException("one engine's rings cannot have more pages than " + MOST_PAGES);
+      throw new IllegalStateException(
+          "one engine's rings cannot have more pages than " + MOST_PAGES);
     } else if (id >= byId.length) {
       byId = Arrays.copyOf(byId, id + id / 2);
     }

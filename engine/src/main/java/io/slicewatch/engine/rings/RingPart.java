@@ -254,7 +254,8 @@ final class RingPart {
         for (int i = 0; i < multipliers.length; i++) {
           variablesHash += multipliers[i] * ring.number(row, i);
         }
-        correction += DigestTerms.weight(keysHash.applyAsInt(row), variablesHash) * (factor - assumed);
+        correction +=
+            DigestTerms.weight(keysHash.applyAsInt(row), variablesHash) * (factor - assumed);
       }
     }
     return correction;

@@ -173,7 +173,9 @@ public final class RingStore {
       tidier.emptied(page);
     }
     int ref =
-        row.shape.members == 0 ? 0 : append(lastPage(row.shape, length), weight, key, at, length, row.words);
+        row.shape.members == 0
+            ? 0
+            : append(lastPage(row.shape, length), weight, key, at, length, row.words);
     relink(indexHash(hash), (int) place, ref);
     return Integer.toUnsignedLong(ref);
   }

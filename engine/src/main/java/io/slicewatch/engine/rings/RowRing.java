@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.ShapePart;
 import java.util.Arrays;
