@@ -7,6 +7,7 @@ import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tells a reader that is ahead of the rows whether a failure has nothing to do with any race. */
 public final class EarlyJudge {
@@ -33,13 +34,14 @@ public final class EarlyJudge {
    */
   public boolean isClear(Binding binding, EventBlock known, long timeNs, long horizonNs) {
     RuleRaces kept = races.ofRule(rule);
-    if (kept.concerns(binding)
-        || kept.crossings.has(binding)
-        || kept.mayBeFrozen(binding, timeNs)) {
+    if (kept.concerns(binding) || kept.crossings.has(binding) || kept.isUntried(binding, timeNs)) {
       return false;
     }
     long cutNs = engine.cutNs(rule);
     List<SliceEvent> events = kept.storedTimes().mark(binding, slice(binding, known), cutNs);
+    if (mayMakeParentBusy(kept, binding, events)) {
+      return false;
+    }
     RacedBinding start = kept.start(engine, binding);
     SliceReplay replay =
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs), false);
@@ -47,6 +49,22 @@ public final class EarlyJudge {
         && !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
         && hasMargins(kept.steps(), start.trace(), events, timeNs);
+  }
+
+  private static boolean mayMakeParentBusy(
+      RuleRaces kept, Binding binding, List<SliceEvent> events) {
+    for (int mask : kept.masks()) {
+      if (mask != binding.mask() && (mask & ~binding.mask()) == 0) {
+        List<SliceEvent> own = events.stream().filter(e -> e.route().mask() == mask).toList();
+        if (kept.busy.parents.has(binding.project(mask))
+            || (own.size() >= BusyParents.MOST_RACES
+                && IntStream.range(1, own.size())
+                    .anyMatch(i -> !own.get(i - 1).plainlyPrecedes(own.get(i))))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<SliceEvent> slice(Binding binding, EventBlock known) {

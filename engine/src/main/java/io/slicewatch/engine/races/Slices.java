@@ -8,11 +8,13 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /** Reads the events of one binding out of a linked block. */
@@ -83,6 +85,19 @@ final class Slices {
         .filter(match -> block.timeNs(match.event) > afterNs)
         .sorted(Match.TRACE_ORDER)
         .toList();
+  }
+
+  /** Visits the steps that some rules take in a stretch. */
+  void forEachStep(BitSet rules, SliceReplay.Stretch stretch, ObjIntConsumer<Route> taker) {
+    EventBlock block = chains.block();
+    for (int event = 0; !rules.isEmpty() && event < block.size(); event++) {
+      long timeNs = block.timeNs(event);
+      for (Route route : program.type(block.type(event)).routes()) {
+        if (stretch.holds(timeNs) && rules.get(route.rule().index()) && route.appliesAt(timeNs)) {
+          taker.accept(route, event);
+        }
+      }
+    }
   }
 
   List<SliceEvent> events(List<Match> matches) {
