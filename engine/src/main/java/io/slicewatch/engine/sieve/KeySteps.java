@@ -11,8 +11,8 @@ import io.slicewatch.engine.rings.RingStore;
 import java.util.BitSet;
 
 /**
- * Plays each key's events of one pass on its row, and hands the key to the engine for the
- * rules that find it eventful.
+ * Plays each key's events of one pass on its row, and hands the key to the engine for the rules
+ * that find it eventful.
  */
 final class KeySteps {
   /** A key that the engine has is offered back in one pass of this many, so that few bounce. */

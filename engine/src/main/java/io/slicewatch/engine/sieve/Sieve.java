@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and so not on which are here. A binding is handed over at its rule's cut, before any step that
  * the engine must see, and the engine then gets all of its events in and around the pass.
  *
- * <p>The rings and the engine have one cut. So if a race stops the engine short, the
- * sieve {@linkplain UndoLog undoes} its own part of the pass, and takes it again up to there.
+ * <p>The rings and the engine have one cut. So if a race stops the engine short, the sieve
+ * {@linkplain UndoLog undoes} its own part of the pass, and takes it again up to there.
  */
 public final class Sieve implements PassFilter {
   /**
