@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slabs implements AutoCloseable {
   public static final int BLOCK_BYTES = 4096;
+
+  /** A <em>run</em> is a power of two of blocks, aligned, and up to this size. */
+  public static final int MOST_RUN_BYTES = 64 * BLOCK_BYTES;
 
   static final int SLAB_SHIFT = 9;
   private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
@@ -34,6 +38,10 @@ public final class Slabs implements AutoCloseable {
   }
 
   private final BitSet used = new BitSet();
+
+  /** By size, the runs that have been found in use, and have had no block freed since. */
+  private final @Nullable BitSet[] busyRuns = new BitSet[shiftOf(MOST_RUN_BYTES) + 1];
+
   private final long[] scratch = new long[BLOCK_BYTES / Long.BYTES];
   private long[] bases = new long[4];
   private @Nullable Slab[] slabs = new Slab[4];
@@ -66,11 +74,49 @@ public final class Slabs implements AutoCloseable {
     return index << SLAB_SHIFT;
   }
 
+  /** Returns the first block of the lowest free run of a size. */
+  public int allocateRun(int bytes) {
+    int shift = shiftOf(bytes);
+    if (shift == 0) {
+      return allocate();
+    }
+    BitSet busy = Objects.requireNonNullElseGet(busyRuns[shift], BitSet::new);
+    busyRuns[shift] = busy;
+    int blocks = 1 << shift;
+    for (int run = busy.nextClearBit(0); ; run = busy.nextClearBit(run)) {
+      int first = run << shift;
+      int nextUsed = used.nextSetBit(first);
+      busy.set(run);
+      if ((first & (SLAB_BLOCKS - 1)) + blocks <= blocksOf(first >>> SLAB_SHIFT)
+          && (nextUsed < 0 || nextUsed >= first + blocks)) {
+        slab(first >>> SLAB_SHIFT).usedBlocks += blocks;
+        used.set(first, first + blocks);
+        usedBlocks += blocks;
+        return first;
+      }
+    }
+  }
+
+  private static int shiftOf(int runBytes) {
+    return Integer.numberOfTrailingZeros(runBytes / BLOCK_BYTES);
+  }
+
   public void free(int block) {
-    slab(block >>> SLAB_SHIFT).usedBlocks--;
-    used.clear(block);
-    usedBlocks--;
-    lowestFree = Math.min(lowestFree, block);
+    freeRun(block, BLOCK_BYTES);
+  }
+
+  public void freeRun(int first, int bytes) {
+    int blocks = bytes / BLOCK_BYTES;
+    slab(first >>> SLAB_SHIFT).usedBlocks -= blocks;
+    used.clear(first, first + blocks);
+    usedBlocks -= blocks;
+    lowestFree = Math.min(lowestFree, first);
+    for (int shift = 1; shift < busyRuns.length; shift++) {
+      BitSet busy = busyRuns[shift];
+      if (busy != null) {
+        busy.clear(first >>> shift, ((first + blocks - 1) >>> shift) + 1);
+      }
+    }
   }
 
   public long address(int block) {
@@ -79,13 +125,20 @@ public final class Slabs implements AutoCloseable {
 
   /** Moves a block's contents lower if it alone could keep a slab, and returns its number. */
   public int settle(int block) {
-    if (block >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT)) {
-      return block;
+    return settleRun(block, BLOCK_BYTES);
+  }
+
+  /** Does the same for a run, if there is a free one that is lower. */
+  public int settleRun(int first, int bytes) {
+    if (first >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT)) {
+      return first;
     }
-    int lower = allocate();
-    Memory.copy(address(block), address(lower), BLOCK_BYTES);
-    free(block);
-    return lower;
+    int other = allocateRun(bytes);
+    if (other < first) {
+      Memory.copy(address(first), address(other), bytes);
+    }
+    freeRun(Math.max(first, other), bytes);
+    return Math.min(first, other);
   }
 
   /**

@@ -1,0 +1,253 @@
+package io.slicewatch.engine.rings;
+
+import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.memory.Memory;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a ring's rows, with their number and the bounds of their times, so that expiry and counts
+ * read no row unless the page is expiring at that moment.
+ *
+ * <p>Rows are only appended, and are in no order of time. If they have parents, they are followed
+ * by a Bloom filter of those.
+ */
+final class RingPage {
+  /** A snapshot's claim on the rows that a page had when the snapshot began. */
+  static final class Claim {
+    final RingPage page;
+    final int rows;
+
+    /** An ended row keeps its contents, so this is all that it takes to see it as it was. */
+    private @Nullable BitSet endedSince;
+
+    private @Nullable Claim next;
+
+    private Claim(RingPage page) {
+      this.page = page;
+      this.rows = page.count;
+      this.next = page.claims;
+    }
+
+    boolean has(int number) {
+      return !RowRing.hasEnded(page.address(number))
+          || (endedSince != null && endedSince.get(number));
+    }
+  }
+
+  static final int HEAP_BYTES = 224;
+
+  /** With four bits in one word for each, under one page in 150 seems to have an absent parent. */
+  private static final int FILTER_BYTES_PER_PARENT = 2;
+
+  final RowRing ring;
+  final int id;
+  final int rowBytes;
+  final int bytes;
+  final int capacity;
+
+  /** Pages are made in order of this. */
+  final long serial;
+
+  /** For each timed stamp: the least time here, the greatest, and the least from here on. */
+  private final long[] boundsNs;
+
+  private final int filterWords;
+
+  int block;
+  long base;
+  int count;
+
+  /** How many rows have not ended. */
+  int rows;
+
+  /** What {@link #rows} was when the tidier last came by. */
+  int rowsLastSeen = -1;
+
+  /** A bit for each error grade that a stamp here has had. */
+  int grades;
+
+  /** What {@link RingPages#clock} was when the last row was added. */
+  long filledAt;
+
+  boolean isDropped;
+
+  /** Of the rows that have not ended, if they have been {@linkplain #sums asked for}. */
+  private @Nullable RowSums sums;
+
+  @Nullable RingPage previous;
+  @Nullable RingPage next;
+  private @Nullable Claim claims;
+
+  RingPage(RowRing ring, int id, long serial, int bytes) {
+    int filterBytes = FILTER_BYTES_PER_PARENT * ring.parentMasks.length;
+    this.ring = ring;
+    this.id = id;
+    this.rowBytes = ring.rowBytes;
+    this.serial = serial;
+    this.bytes = bytes;
+    // Comparing a key may read a word past it.
+    this.capacity = (bytes - 2 * Long.BYTES) / (ring.rowBytes + filterBytes);
+    this.filterWords = Math.ceilDiv(capacity * filterBytes, Long.BYTES);
+    this.boundsNs = new long[3 * ring.timedStamps.length];
+    Arrays.setAll(boundsNs, i -> i % 3 == 1 ? Long.MIN_VALUE : Long.MAX_VALUE);
+  }
+
+  /** Takes its memory, once it has been linked. */
+  void start(int firstBlock, long address) {
+    block = firstBlock;
+    base = address;
+    Memory.zero(filter(), filterWords * Long.BYTES);
+    for (int timed = 0; next != null && timed < ring.timedStamps.length; timed++) {
+      boundsNs[3 * timed + 2] = next.floorNs(timed);
+    }
+  }
+
+  long address(int number) {
+    return base + (long) number * rowBytes;
+  }
+
+  boolean isFull() {
+    return count == capacity;
+  }
+
+  /** Takes in the row that has just been written after the last. */
+  void admit(long row, long weight) {
+    count++;
+    rows++;
+    ring.rows++;
+    addTerms(row, weight);
+    int[] timedStamps = ring.timedStamps;
+    if (timedStamps.length == 1) {
+      widen(0, RowRing.timeNs(row, timedStamps[0]));
+    } else {
+      widenAll(row);
+    }
+  }
+
+  private void widenAll(long row) {
+    for (int timed = 0; timed < ring.timedStamps.length; timed++) {
+      widen(timed, RowRing.timeNs(row, ring.timedStamps[timed]));
+    }
+  }
+
+  private void widen(int timed, long timeNs) {
+    boundsNs[3 * timed + 1] = Math.max(boundsNs[3 * timed + 1], timeNs);
+    if (timeNs < boundsNs[3 * timed]) {
+      lower(timed, timeNs);
+    }
+  }
+
+  private void lower(int timed, long timeNs) {
+    boundsNs[3 * timed] = timeNs;
+    for (RingPage page = this; page != null && page.floorNs(timed) > timeNs; page = page.previous) {
+      page.boundsNs[3 * timed + 2] = timeNs;
+    }
+  }
+
+  /** Says that the rows which have not ended have no earlier time in a timed stamp. */
+  void raiseLeast(int timed, long timeNs) {
+    boundsNs[3 * timed] = timeNs;
+  }
+
+  /** A row changes in place unless its deadlines would, or a snapshot has yet to read it. */
+  boolean mayOverwrite(int number, long[] words) {
+    return (claims == null || number >= claims.rows) && ring.hasTimers(address(number), words);
+  }
+
+  void end(int number, long weight) {
+    long row = address(number);
+    addTerms(row, -weight);
+    RowRing.markEnded(row);
+    rows--;
+    ring.rows--;
+    if (claims != null) {
+      tellClaims(number);
+    }
+  }
+
+  private void tellClaims(int ended) {
+    for (Claim claim = claims; claim != null; claim = claim.next) {
+      claim.endedSince = claim.endedSince != null ? claim.endedSince : new BitSet(claim.rows);
+      claim.endedSince.set(ended);
+    }
+  }
+
+  void addTerms(long row, long weight) {
+    ring.sums.add(row, weight);
+    if (sums != null) {
+      sums.add(row, weight);
+    }
+  }
+
+  /**
+   * Returns the page's share of its ring's sums, given the hash of a row's keys. Only a page that
+   * has expired for one rule and not for another keeps these for long.
+   */
+  RowSums sums(LongToIntFunction keysHash) {
+    if (sums == null) {
+      sums = new RowSums(ring);
+      for (int number = 0; number < count; number++) {
+        long row = address(number);
+        if (!RowRing.hasEnded(row)) {
+          sums.add(row, DigestTerms.weight(keysHash.applyAsInt(row), 0));
+        }
+      }
+    }
+    return sums;
+  }
+
+  long leastNs(int timed) {
+    return boundsNs[3 * timed];
+  }
+
+  long greatestNs(int timed) {
+    return boundsNs[3 * timed + 1];
+  }
+
+  /** No row of this page or a later one has an earlier time in a timed stamp. */
+  long floorNs(int timed) {
+    return boundsNs[3 * timed + 2];
+  }
+
+  void addParent(long hash) {
+    long word = filterWord(hash);
+    Memory.putLong(word, Memory.getLong(word) | filterBits(hash));
+  }
+
+  /** The parent's mask must be one of the ring's. */
+  boolean mayHaveParent(long hash) {
+    return (~Memory.getLong(filterWord(hash)) & filterBits(hash)) == 0;
+  }
+
+  private long filter() {
+    return base + bytes - (long) filterWords * Long.BYTES;
+  }
+
+  /** One shard's hashes share their high bits, so the low ones pick the word. */
+  private long filterWord(long hash) {
+    return filter() + (((hash & 0xFFFF) * filterWords) >>> 16) * Long.BYTES;
+  }
+
+  private static long filterBits(long hash) {
+    return 1L << (hash >>> 16) | 1L << (hash >>> 22) | 1L << (hash >>> 28) | 1L << (hash >>> 34);
+  }
+
+  Claim claim() {
+    claims = new Claim(this);
+    return claims;
+  }
+
+  void release(Claim done) {
+    for (Claim claim = claims; claim != null; claim = claim.next) {
+      claim.next = done.equals(claim.next) ? done.next : claim.next;
+    }
+    claims = done.equals(claims) ? done.next : claims;
+  }
+
+  boolean isClaimed() {
+    return claims != null;
+  }
+}

@@ -1,0 +1,372 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.Moves;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RowShape;
+import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.engine.rings.RingStore;
+import java.util.BitSet;
+
+/**
+ * Plays each key's events of one pass on its row, and hands the key to the engine for the rules
+ * that find it eventful.
+ */
+final class KeySteps {
+  /** A key that the engine has is offered back in one pass of this many, so that few bounce. */
+  private static final int RETURN_ODDS = 4;
+
+  final Forwarded forwarded = new Forwarded();
+
+  /** The keys that went to the engine only because it had them. */
+  final IntList returning = new IntList();
+
+  private final RingStore rings;
+  private final Moves moves;
+  private final MatchWindow window;
+  private final UndoLog undoLog;
+  private final PassTerms pass;
+  private final int turn;
+  private final RowImage row = new RowImage();
+  private PassTimes times;
+  private final boolean mayOpen;
+
+  /** Whether the keys have been played before, and are known to be uneventful. */
+  private boolean isSure;
+
+  // The key at work.
+  private long place;
+  private boolean hasStepped;
+
+  KeySteps(
+      RingStore rings,
+      MatchWindow window,
+      UndoLog undoLog,
+      PassTerms pass,
+      PassTimes times,
+      int turn) {
+    this.rings = rings;
+    this.moves = rings.moves();
+    this.window = window;
+    this.undoLog = undoLog;
+    this.mayOpen = rings.hasRoom();
+    this.pass = pass;
+    this.times = times;
+    this.turn = turn;
+  }
+
+  /** An event that is not due matters to its row only if it can race with a deadline that is. */
+  boolean needsRow(int position) {
+    long timeNs = window.timesNs[position];
+    return timeNs > times.cutNs()
+        && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
+  }
+
+  /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
+  boolean mayBeIdle(int head) {
+    int opening = pass.families[window.entrances[head]].openingSlots;
+    return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
+  }
+
+  /** Takes a key that has one event. */
+  void takeAlone(int head) {
+    int entrance = window.entrances[head];
+    FamilyTerms terms = pass.families[entrance];
+    long members = pass.applying[entrance];
+    long timeNs = window.timesNs[head];
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    if (!times.isDue(timeNs)
+        || (window.summaries[head] & MatchWindow.UNUSUAL) != 0
+        || terms.hasBusyParent(batch, match)) {
+      takeUnusual(head, terms, members);
+      return;
+    }
+    // The rest is conclude(), for the commonest case, and gives up before it has changed anything.
+    long hash = window.hashes[head];
+    byte[] key = batch.keyBytes(match);
+    int at = batch.keyAt(match);
+    int length = batch.keyLength(match);
+    long found = rings.find(hash, terms.family, key, at, length);
+    place = found;
+    read(terms);
+    long absent = members & ~row.shape.members;
+    long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
+    undoLog.offer(head, row);
+    if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
+        || firstDeadlineNs() <= byNs
+        || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
+        || firstDeadlineNs() <= byNs) {
+      takeUnusual(head, terms, members);
+    } else if (found != RingStore.NONE || row.shape.members != 0) {
+      undoLog.keep();
+      rings.put(hash, found, key, at, length, row);
+    }
+  }
+
+  private void takeUnusual(int head, FamilyTerms terms, long members) {
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
+    eventful |= window.isOdd[head] || terms.hasBusyParent(batch, match) ? members : 0;
+    if (needsRow(head) || eventful != 0 || terms.heldByEngine(members, batch, match) != 0) {
+      find(head, terms);
+      read(terms);
+      window.order[0] = head;
+      conclude(head, terms, needsRow(head) ? 1 : 0, members, eventful);
+    }
+  }
+
+  /** Takes a key that has more. */
+  void takeSeveral(int head) {
+    FamilyTerms terms = pass.families[window.entrances[head]];
+    int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
+    long members = terms.membersOf(slots);
+    boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
+    boolean hasBusyParent = terms.hasBusyParent(window.batch(head), window.match(head));
+    find(head, terms);
+    if (place == RingStore.NONE
+        && mayBeIdle(head)
+        && !mayRace
+        && !hasBusyParent
+        && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
+      return;
+    }
+    int count = window.collect(head, 0);
+    if (!window.haveOneKey(count)) {
+      forwardEach(head, terms, count, members);
+      return;
+    }
+    long eventful = hasBusyParent ? members : 0;
+    for (int i = 0; slots != window.summaries[head] && i < count; i++) {
+      int position = window.order[i];
+      eventful |= window.isOdd[position] ? pass.applying[window.entrances[position]] : 0;
+      eventful |=
+          times.isDue(window.timesNs[position]) ? pass.wanting[window.entrances[position]] : 0;
+    }
+    read(terms);
+    if (!mayRace && isInert(count, members)) {
+      conclude(head, terms, 0, members, eventful);
+      return;
+    }
+    window.sort(count);
+    eventful |=
+        mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
+    conclude(head, terms, count, members, eventful);
+  }
+
+  /** Whether no event of a key has a line to try, or a deadline to race with. */
+  private boolean isInert(int count, long members) {
+    boolean isInert = (row.shape.timed & members) == 0;
+    for (int i = 0; isInert && i < count; i++) {
+      int entrance = window.entrances[window.order[i]];
+      isInert = moves.isInert(row.shape, pass.entrances[entrance], pass.applying[entrance]);
+    }
+    return isInert;
+  }
+
+  /** Gives the engine the events of different keys that have one hash. */
+  private void forwardEach(int head, FamilyTerms terms, int count, long members) {
+    for (int i = 0; i < count; i++) {
+      find(window.order[i], terms);
+      handOver(head, members);
+    }
+    forwarded.add(head, terms, members);
+  }
+
+  /** Plays the first so many of the window's order, for the members that stay uneventful. */
+  private void conclude(int head, FamilyTerms terms, int count, long members, long known) {
+    long absent = members & ~row.shape.members & ~known;
+    long held =
+        absent == 0 ? 0 : terms.heldByEngine(absent, window.batch(head), window.match(head));
+    long eventful = known | held;
+    if (known != 0) {
+      handOver(head, known);
+      read(terms);
+    }
+    undoLog.offer(head, row);
+    for (long refused; (refused = play(terms, count, members & ~eventful)) != 0; ) {
+      eventful |= refused;
+      handOver(head, refused);
+      read(terms);
+      undoLog.offer(head, row);
+    }
+    if (put(head)) {
+      undoLog.keep();
+    }
+    if (eventful != 0) {
+      forwarded.add(head, terms, eventful);
+      if (eventful == held && (window.hashes[head] + turn) % RETURN_ODDS == 0) {
+        returning.add(head);
+      }
+    }
+  }
+
+  /** Stores the row that has been played, and tells whether there was any need. */
+  private boolean put(int head) {
+    if (!hasStepped || (place == RingStore.NONE && row.shape.members == 0)) {
+      return false;
+    }
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    byte[] key = batch.keyBytes(match);
+    rings.put(window.hashes[head], place, key, batch.keyAt(match), batch.keyLength(match), row);
+    return true;
+  }
+
+  private void handOver(int head, long members) {
+    if (place != RingStore.NONE) {
+      place = rings.handOver(window.hashes[head], place, members);
+    }
+  }
+
+  private void find(int position, FamilyTerms terms) {
+    BatchMatches batch = window.batch(position);
+    int match = window.match(position);
+    place =
+        rings.find(
+            window.hashes[position],
+            terms.family,
+            batch.keyBytes(match),
+            batch.keyAt(match),
+            batch.keyLength(match));
+  }
+
+  /** Reads the row that was found, less the parts that have expired. */
+  private void read(FamilyTerms terms) {
+    if (place == RingStore.NONE) {
+      row.shape = terms.family.empty;
+      return;
+    }
+    rings.read(place, row);
+    if ((row.shape.members & terms.removed) != 0 || firstDeadlineNs() <= terms.latestCutNs) {
+      long expired = 0;
+      for (ShapePart part : row.shape.parts) {
+        expired |= row.deadlineNs(part) <= terms.cutNs(part.member()) ? 1L << part.member() : 0;
+      }
+      moves.drop(row, expired);
+    }
+  }
+
+  /** No part of the row is due before the time that this returns. */
+  private long firstDeadlineNs() {
+    RowShape shape = row.shape;
+    long firstNs = Long.MAX_VALUE;
+    for (int stamp = 0; stamp < shape.stamps; stamp++) {
+      firstNs = Math.min(firstNs, row.words[2 * stamp] + shape.shortestNs[stamp]);
+    }
+    return firstNs;
+  }
+
+  /** Steps the row for some members and returns 0, or returns members for which it cannot. */
+  private long play(FamilyTerms terms, int count, long members) {
+    hasStepped = false;
+    long previousNs = Long.MIN_VALUE;
+    long nextNs = Long.MAX_VALUE;
+    for (int i = 0; i < count && members != 0; i++) {
+      int position = window.order[i];
+      long timeNs = window.timesNs[position];
+      if (timeNs > times.untilNs()) {
+        nextNs = timeNs;
+        break;
+      } else if (timeNs > times.cutNs()) {
+        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.marginNs());
+        refused = refused != 0 ? refused : step(position, members);
+        if (refused != 0) {
+          return refused;
+        }
+      }
+      previousNs = timeNs;
+    }
+    if (isSure) {
+      return 0;
+    } else if (!mayOpen && place == RingStore.NONE && row.shape.members != 0) {
+      return row.shape.members;
+    }
+    long byNs = Math.max(times.untilNs(), previousNs + times.marginNs());
+    return passDeadlines(terms, members, previousNs, nextNs, byNs);
+  }
+
+  private long step(int position, long members) {
+    int entrance = window.entrances[position];
+    hasStepped = true;
+    return step(
+        pass.entrances[entrance],
+        members & pass.applying[entrance],
+        window.batch(position),
+        window.match(position),
+        window.timesNs[position]);
+  }
+
+  private long step(Entrance entrance, long members, BatchMatches batch, int match, long timeNs) {
+    int origin = batch.origin(match);
+    return moves.step(
+        row, entrance, members, batch.bytes(), batch.fieldsAt(match), timeNs, origin, !isSure);
+  }
+
+  /**
+   * Ends the instances that are due by a time, between two of their key's events. Returns the
+   * members whose timer does more than that, or is near one of the events.
+   */
+  private long passDeadlines(
+      FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
+    return (row.shape.timed & members) == 0 || firstDeadlineNs() > byNs
+        ? 0
+        : passDue(terms, members, previousNs, nextNs, byNs);
+  }
+
+  private long passDue(FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
+    long ended = 0;
+    long refused = 0;
+    for (ShapePart part : row.shape.parts) {
+      long bit = members & row.shape.timed & 1L << part.member();
+      long deadlineNs = row.deadlineNs(part);
+      if (bit != 0 && deadlineNs <= byNs) {
+        boolean isClear =
+            deadlineNs > Times.plus(previousNs, times.marginNs())
+                && deadlineNs < nextNs - times.marginNs()
+                && deadlineNs <= times.settledNs()
+                && terms.family.endsSilently(part.member(), part.state());
+        ended |= isClear ? bit : 0;
+        refused |= isClear ? 0 : bit;
+      }
+    }
+    moves.drop(row, ended);
+    return refused;
+  }
+
+  /** Takes some rules again, once the pass is undone, up to a time that is no later. */
+  void takeAgain(BitSet rules, long untilNs) {
+    times = times.endingAt(untilNs);
+    isSure = true;
+    long[] among = new long[pass.entrances.length];
+    for (int entrance = 0; entrance < among.length; entrance++) {
+      among[entrance] = pass.families[entrance].among(rules);
+      pass.families[entrance].readCuts();
+    }
+    for (int i = 0; i < window.headCount; i++) {
+      int head = window.heads[i];
+      long members = among[window.entrances[head]] & ~forwarded.members(head);
+      if (members != 0) {
+        takeAgain(head, pass.families[window.entrances[head]], members);
+      }
+    }
+  }
+
+  private void takeAgain(int head, FamilyTerms terms, long candidates) {
+    int count = window.collect(head, 0);
+    long members = 0;
+    for (int i = 0; i < count; i++) {
+      members |= candidates & pass.applying[window.entrances[window.order[i]]];
+    }
+    window.sort(count);
+    find(head, terms);
+    read(terms);
+    if (play(terms, count, members) != 0) {
+      throw new IllegalStateException("a step could not be taken a second time");
+    }
+    put(head);
+  }
+}

@@ -1,0 +1,276 @@
+package io.slicewatch.engine.sieve;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.order.TimeSort;
+import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RuleFamily;
+import java.util.Arrays;
+
+/**
+ * The matches of one pass, batch after batch, linked by key. A match is named by its position here,
+ * and a key by its <em>head</em>, which is the last of its positions.
+ */
+final class MatchWindow {
+  static final int NONE = -1;
+
+  /** In a summary: some event is odd, or is of a type that the engine wants to see. */
+  static final int UNUSUAL = 1 << RuleFamily.MOST_SLOTS;
+
+  /** What the arrays take for each match, with those of the sort and the table. */
+  private static final int BYTES_PER_MATCH = 76;
+
+  long[] hashes = {};
+  long[] timesNs = {};
+  int[] entrances = {};
+
+  /** Whether a match is lost, late or otherwise not to be taken here, for any rule. */
+  boolean[] isOdd = {};
+
+  /** By head, a bit for each slot that its key's events have, and {@link #UNUSUAL}. */
+  int[] summaries = {};
+
+  /** The heads: first those of the keys that have one event, and each kind in rising order. */
+  int[] heads = {};
+
+  int aloneCount;
+  int headCount;
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  int touched;
+
+  /** The positions of the key that was last {@linkplain #collect collected}. */
+  int[] order = {};
+
+  int size;
+  int mostEarlyNs;
+  int mostLateNs;
+
+  private final Sources sources;
+  private final TimeSort sort = new TimeSort(this::compareTie);
+  private BatchMatches[] batches = new BatchMatches[16];
+
+  /** By batch, a match's position less its index in the batch. */
+  private int[] bases = new int[16];
+
+  private int batchCount;
+  private int[] batchByMatch = {};
+  private int[] previous = {};
+
+  /** From index 1, as the table has positions. */
+  private boolean[] isHead = {};
+
+  private int[] table = {};
+
+  MatchWindow(Sources sources) {
+    this.sources = sources;
+  }
+
+  void add(BatchMatches matches, int from, int to) {
+    if (from >= to) {
+      return;
+    } else if (size + to - from > hashes.length) {
+      grow(size + to - from + size / 2);
+    }
+    if (batchCount == batches.length) {
+      batches = Arrays.copyOf(batches, 2 * batchCount);
+      bases = Arrays.copyOf(bases, 2 * batchCount);
+    }
+    System.arraycopy(matches.hashes, from, hashes, size, to - from);
+    System.arraycopy(matches.timesNs, from, timesNs, size, to - from);
+    System.arraycopy(matches.entrances, from, entrances, size, to - from);
+    Arrays.fill(batchByMatch, size, size + to - from, batchCount);
+    Arrays.fill(isOdd, size, size + to - from, false);
+    for (int match = matches.areAllPlain() ? to : from; match < to; match++) {
+      isOdd[size + match - from] = matches.flags(match) != 0;
+    }
+    batches[batchCount] = matches;
+    bases[batchCount++] = size - from;
+    size += to - from;
+    mostEarlyNs = Math.max(mostEarlyNs, matches.mostEarlyNs());
+    mostLateNs = Math.max(mostLateNs, matches.mostLateNs());
+  }
+
+  private void grow(int capacity) {
+    hashes = Arrays.copyOf(hashes, capacity);
+    timesNs = Arrays.copyOf(timesNs, capacity);
+    entrances = Arrays.copyOf(entrances, capacity);
+    isOdd = Arrays.copyOf(isOdd, capacity);
+    batchByMatch = Arrays.copyOf(batchByMatch, capacity);
+    previous = new int[capacity];
+    isHead = new boolean[capacity + 1];
+    heads = new int[capacity + 1];
+    summaries = new int[capacity];
+    order = sort.start(capacity);
+  }
+
+  /**
+   * Links the matches of whole bindings by key, and lists the heads.
+   *
+   * @param summaryByEntrance what an event adds to its key's summary, or 0 to pass it over
+   * @param parents is given the matches that lack a key
+   */
+  void link(int[] summaryByEntrance, boolean[] isParent, IntList parents) {
+    // An entry is a position plus one, below some more bits of its hash.
+    int shift = Long.numberOfLeadingZeros(size + size / 2 + 1);
+    int mask = (int) (-1L >>> shift);
+    table = table.length > mask ? table : new int[mask + 1];
+    Arrays.fill(table, 0, mask + 1, 0);
+    for (int position = 0; position < size; position++) {
+      int summary = summaryByEntrance[entrances[position]];
+      if (summary == 0) {
+        previous[position] = NONE;
+        isHead[position + 1] = false;
+        if (isParent[entrances[position]]) {
+          parents.add(position);
+        }
+        continue;
+      }
+      long hash = hashes[position];
+      int slot = (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> shift);
+      int tag = (int) hash & ~mask;
+      int entry = table[slot];
+      while (entry != 0 && ((entry & ~mask) != tag || hashes[(entry & mask) - 1] != hash)) {
+        slot = (slot + 1) & mask;
+        entry = table[slot];
+      }
+      int last = entry & mask;
+      table[slot] = tag | (position + 1);
+      previous[position] = last - 1;
+      summaries[position] =
+          summary | (isOdd[position] ? UNUSUAL : 0) | (last == 0 ? 0 : summaries[last - 1]);
+      isHead[last] = false;
+      isHead[position + 1] = true;
+    }
+    listHeads();
+  }
+
+  private void listHeads() {
+    int alone = 0;
+    int several = 0;
+    for (int position = 0; position < size; position++) {
+      int isListed = isHead[position + 1] ? 1 : 0;
+      int isFirst = previous[position] >>> 31;
+      heads[alone] = position;
+      order[several] = position;
+      alone += isListed & isFirst;
+      several += isListed & ~isFirst;
+    }
+    System.arraycopy(order, 0, heads, alone, several);
+    aloneCount = alone;
+    headCount = alone + several;
+  }
+
+  /** Brings the details and the events of some matches into the cache. */
+  void touch(int[] positions, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += batch(positions[i]).fieldsAt(match(positions[i])) + (int) timesNs[positions[i]];
+    }
+    for (int i = from; i < to; i++) {
+      BatchMatches batch = batch(positions[i]);
+      int match = match(positions[i]);
+      sum += batch.keyBytes(match)[batch.keyAt(match) + batch.keyLength(match)];
+    }
+    touched += sum;
+  }
+
+  /** Puts a key's positions in {@link #order} from an index on, and returns the index after. */
+  int collect(int head, int from) {
+    int end = from;
+    for (int position = head; position != NONE; position = previous[position]) {
+      order[end++] = position;
+    }
+    return end;
+  }
+
+  /** Puts the first so many of {@link #order} in the trace's order. */
+  void sort(int count) {
+    // A batch's matches are in order already, and were collected backwards.
+    for (int low = 0, high = count - 1; low < high; low++, high--) {
+      int swapped = order[low];
+      order[low] = order[high];
+      order[high] = swapped;
+    }
+    sort.sort(timesNs, count);
+  }
+
+  private int compareTie(int position, int other) {
+    int bySource = sources.compare(source(position), source(other));
+    return bySource != 0 ? bySource : Long.compare(sequence(position), sequence(other));
+  }
+
+  private int source(int position) {
+    return RowImage.source(batch(position).origin(match(position)));
+  }
+
+  private long sequence(int position) {
+    return batch(position).sequence(match(position));
+  }
+
+  /** Whether the first so many of {@link #order}, which have one hash, also have one key. */
+  boolean haveOneKey(int count) {
+    BatchMatches first = batch(order[0]);
+    byte[] key = first.keyBytes(match(order[0]));
+    int at = first.keyAt(match(order[0]));
+    int end = at + first.keyLength(match(order[0]));
+    boolean isSame = true;
+    for (int i = 1; i < count; i++) {
+      BatchMatches batch = batch(order[i]);
+      int match = match(order[i]);
+      int from = batch.keyAt(match);
+      isSame &=
+          Arrays.equals(key, at, end, batch.keyBytes(match), from, from + batch.keyLength(match));
+    }
+    return isSame;
+  }
+
+  BatchMatches batch(int position) {
+    return batches[batchByMatch[position]];
+  }
+
+  /** A match's index in its {@link #batch}. */
+  int match(int position) {
+    return position - bases[batchByMatch[position]];
+  }
+
+  long earliestNs(int position) {
+    return timesNs[position] - batch(position).earlyNs(match(position));
+  }
+
+  long latestNs(int position) {
+    return timesNs[position] + batch(position).lateNs(match(position));
+  }
+
+  /** Counts by entrance the matches that are due, as the engine would. */
+  int[] countDue(PassTimes times, int entranceCount) {
+    int[] counts = new int[entranceCount];
+    for (int i = 0; i < batchCount; i++) {
+      BatchMatches batch = batches[i];
+      int to = batch.firstAfter(times.untilNs());
+      for (int match = batch.firstAfter(times.cutNs()); match < to; match++) {
+        counts[entrances[bases[i] + match]] += batch.areAllPlain() || batch.counts(match) ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+
+  void addTo(EventBlock block, int position) {
+    batch(position).addTo(block, match(position));
+  }
+
+  long bytes() {
+    return (long) BYTES_PER_MATCH * hashes.length;
+  }
+
+  void clear() {
+    Arrays.fill(batches, 0, batchCount, null);
+    batchCount = 0;
+    size = 0;
+    aloneCount = 0;
+    headCount = 0;
+    mostEarlyNs = 0;
+    mostLateNs = 0;
+  }
+}
