@@ -167,7 +167,10 @@ final class CheckCommand implements Callable<Integer> {
       note("ignored " + count(ignored.events(), "event") + " of undeclared types: " + some(types));
     }
     if (ignored.unselected() > 0) {
-      note("ignored " + count(ignored.unselected(), "event") + " for which no declaration's 'if' holds");
+      note(
+          "ignored "
+              + count(ignored.unselected(), "event")
+              + " for which no declaration's 'if' holds");
     }
     if (ignored.fields() > 0) {
       note("ignored " + count(ignored.fields(), "value") + " of undeclared fields");

@@ -70,7 +70,8 @@ final class ExplainCommand implements Callable<Integer> {
     }
     out.append(routes.render("")).append('\n');
     for (int level : version.levels()) {
-      out.append(level == 0 ? "- Its one instance" : "- An instance for each " + names(rule, level));
+      out.append(
+          level == 0 ? "- Its one instance" : "- An instance for each " + names(rule, level));
       out.append(" takes about ");
       out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
     }

@@ -1,12 +1,12 @@
 package io.slicewatch.emitter;
 
-import java.util.stream.IntStream;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * An event's name and fields, as a rule file declares them. It is immutable, so keep it in a
@@ -97,7 +97,9 @@ public final class EventType {
     return with(name, FieldType.BOOL);
   }
 
-  /** Returns this type with one of its fields made optional: it may be left unset, or set to null. */
+  /**
+   * Returns this type with one of its fields made optional: it may be left unset, or set to null.
+   */
   public EventType optional(String name) {
     if (schema.indexOf(name) < 0) {
       throw new IllegalArgumentException(

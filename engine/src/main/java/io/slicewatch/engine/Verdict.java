@@ -98,7 +98,11 @@ public record Verdict(
    * both.
    */
   public boolean isAboutWholeRule() {
-    return binding.isEmpty() && !isViolation() && !suspect && withdraws == null && !reason.startsWith(Verdicts.OVERFLOW + ":");
+    return binding.isEmpty()
+        && !isViolation()
+        && !suspect
+        && withdraws == null
+        && !reason.startsWith(Verdicts.OVERFLOW + ":");
   }
 
   public Verdict decidedAt(long otherNs) {

@@ -69,7 +69,9 @@ public final class RandomCase {
 
   /** The same seeds, and half as many more that use the whole language. */
   public static IntStream seedsOfWholeLanguage(int usually) {
-    return IntStream.concat(seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + WHOLE_LANGUAGE)).distinct();
+    return IntStream.concat(
+            seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + WHOLE_LANGUAGE))
+        .distinct();
   }
 
   /** The program, with its first rule replaced at a time by a text whose past is a gap. */

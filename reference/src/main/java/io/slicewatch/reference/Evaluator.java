@@ -1,13 +1,12 @@
 package io.slicewatch.reference;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Evaluates expressions with unbounded numbers, and then asks whether each result fits. */
 record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs) {

@@ -1,10 +1,10 @@
 package io.slicewatch.reference;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.wire.FieldType;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes random, well-typed expressions over the names that one line may read.
@@ -13,7 +13,11 @@ import java.util.random.RandomGenerator;
  *     {@code has}, {@code in}, {@code like} and {@code abs}
  */
 record RandomExpressions(
-    RandomGenerator random, Map<String, FieldType> names, boolean arithmetic, boolean rounds, @Nullable Map<String, FieldType> optional) {
+    RandomGenerator random,
+    Map<String, FieldType> names,
+    boolean arithmetic,
+    boolean rounds,
+    @Nullable Map<String, FieldType> optional) {
   /** Returns an expression that a variable of this type can be given. */
   String of(FieldType type, int depth) {
     return switch (type) {
@@ -58,7 +62,9 @@ record RandomExpressions(
 
   private String condition(int depth) {
     if (optional != null && random.nextInt(3) == 0) {
-      return optional.isEmpty() || random.nextInt(3) == 0 ? membership(depth) : presence(optional, depth);
+      return optional.isEmpty() || random.nextInt(3) == 0
+          ? membership(depth)
+          : presence(optional, depth);
     }
     return switch (random.nextInt(depth == 0 ? 6 : 9)) {
       case 0 -> leaf(FieldType.BOOL);
@@ -73,16 +79,29 @@ record RandomExpressions(
 
   private String membership(int depth) {
     return switch (random.nextInt(3)) {
-      case 0 -> binary(anyNumber(depth), "in", "(%s, %s, -1)".formatted(literal(FieldType.INT), literal(FieldType.DECIMAL)));
-      case 1 -> binary(of(FieldType.TEXT, 0), "in", "(%s, %s)".formatted(literal(FieldType.TEXT), literal(FieldType.TEXT)));
-      default -> binary(of(FieldType.TEXT, 0), "like", pick("\"?\"", "\"*\"", "\"*g l*g ?*\"", "\"0*\"", "\"\\\\x\"", "\"cl?-*\""));
+      case 0 ->
+          binary(
+              anyNumber(depth),
+              "in",
+              "(%s, %s, -1)".formatted(literal(FieldType.INT), literal(FieldType.DECIMAL)));
+      case 1 ->
+          binary(
+              of(FieldType.TEXT, 0),
+              "in",
+              "(%s, %s)".formatted(literal(FieldType.TEXT), literal(FieldType.TEXT)));
+      default ->
+          binary(
+              of(FieldType.TEXT, 0),
+              "like",
+              pick("\"?\"", "\"*\"", "\"*g l*g ?*\"", "\"0*\"", "\"\\\\x\"", "\"cl?-*\""));
     };
   }
 
   private String presence(Map<String, FieldType> absent, int depth) {
     String name = pick(absent.keySet().toArray(String[]::new));
     Map<String, FieldType> only = Map.of(name, absent.getOrDefault(name, FieldType.INT));
-    String test = new RandomExpressions(random, only, arithmetic, rounds, Map.of()).condition(depth);
+    String test =
+        new RandomExpressions(random, only, arithmetic, rounds, Map.of()).condition(depth);
     return pick("has(%s)", "(has(%s) and %s)", "(not has(%s) or %s)").formatted(name, test);
   }
 

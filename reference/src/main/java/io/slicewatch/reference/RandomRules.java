@@ -1,11 +1,11 @@
 package io.slicewatch.reference;
 
-import java.util.HashMap;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,19 +71,24 @@ public final class RandomRules {
       optional.keySet().removeIf(field -> KEYS.contains(field) || random.nextInt(4) > 0);
       optionalFields.put(name, optional);
       if (random.nextInt(4) == 0) {
-        conditions.put(name, " if " + expressionsOf(List.of(name), Map.of(), false).of(FieldType.BOOL, 1));
+        conditions.put(
+            name, " if " + expressionsOf(List.of(name), Map.of(), false).of(FieldType.BOOL, 1));
       }
     });
     return withRounding();
   }
 
   /** Expressions over some variables, and the fields that all of some triggers have. */
-  private RandomExpressions expressionsOf(List<String> triggers, Map<String, FieldType> variables, boolean arithmetic) {
+  private RandomExpressions expressionsOf(
+      List<String> triggers, Map<String, FieldType> variables, boolean arithmetic) {
     List<String> named = triggers.stream().map(trigger -> trigger.replaceAll("\\(.*", "")).toList();
-    Map<String, FieldType> names = new LinkedHashMap<>(named.isEmpty() ? Map.of() : events.getOrDefault(named.getFirst(), Map.of()));
+    Map<String, FieldType> names =
+        new LinkedHashMap<>(
+            named.isEmpty() ? Map.of() : events.getOrDefault(named.getFirst(), Map.of()));
     named.forEach(event -> names.keySet().retainAll(events.getOrDefault(event, Map.of()).keySet()));
     Map<String, FieldType> optional = new LinkedHashMap<>(names);
-    named.forEach(event -> names.keySet().removeAll(optionalFields.getOrDefault(event, Map.of()).keySet()));
+    named.forEach(
+        event -> names.keySet().removeAll(optionalFields.getOrDefault(event, Map.of()).keySet()));
     optional.keySet().removeAll(names.keySet());
     names.putAll(variables);
     return new RandomExpressions(random, names, arithmetic, rounds, usesAll ? optional : null);
@@ -104,7 +109,8 @@ public final class RandomRules {
     events.forEach((name, fields) -> {
       StringJoiner line = new StringJoiner(", ", "event " + name + "(", ")");
       Map<String, FieldType> optional = optionalFields.getOrDefault(name, Map.of());
-      fields.forEach((field, type) -> line.add(field + (optional.containsKey(field) ? ": optional " : ": ") + spell(type)));
+      fields.forEach((field, type) ->
+          line.add(field + (optional.containsKey(field) ? ": optional " : ": ") + spell(type)));
       text.append(line).append(conditions.getOrDefault(name, "")).append('\n');
     });
     return text.toString();
@@ -172,7 +178,8 @@ public final class RandomRules {
       }
       events.forEach(this::consider);
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
-      return "rule %s per %s {\n%s}\n".formatted(name, parameters.isEmpty() ? "all" : String.join(", ", parameters), body);
+      return "rule %s per %s {\n%s}\n"
+          .formatted(name, parameters.isEmpty() ? "all" : String.join(", ", parameters), body);
     }
 
     private void consider(String event, Map<String, FieldType> fields) {
@@ -200,7 +207,8 @@ public final class RandomRules {
                   "%1$s at most 3 times in any %4$s",
                   "%1$s every %4$s until %2$s"));
       if (usesAll && random.nextInt(3) == 0) {
-        form = "%1$s matched by %2$s " + pick(List.of("", "on n ", "on price, note ")) + "within %4$s";
+        form =
+            "%1$s matched by %2$s " + pick(List.of("", "on n ", "on price, note ")) + "within %4$s";
       }
       return form.formatted(pick(usable), pick(usable), pick(usable), duration(), duration());
     }
@@ -232,8 +240,7 @@ public final class RandomRules {
               ? List.of(pick(usable), pick(usable)).stream().distinct().toList()
               : List.of(pick(usable));
       boolean reads = named.stream().anyMatch(readers::contains);
-      RandomExpressions expressions =
-          expressionsOf(named, variables, arithmetic && !reads);
+      RandomExpressions expressions = expressionsOf(named, variables, arithmetic && !reads);
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
       if (tellsTime && !reads && random.nextInt(4) == 0) {
         guard = " if time - t <= " + duration();
@@ -295,6 +302,5 @@ public final class RandomRules {
     private String duration() {
       return tickMs * random.nextInt(1, 13) + "ms";
     }
-
   }
 }

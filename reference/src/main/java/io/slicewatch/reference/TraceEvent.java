@@ -21,7 +21,8 @@ import java.util.Objects;
  * One event of a test trace.
  *
  * @param tagNs the causal tag, or {@link #NO_TAG}
- * @param fields a String for a key or text, a Long, a BigDecimal or a Boolean. An optional one that is absent is left out
+ * @param fields a String for a key or text, a Long, a BigDecimal or a Boolean. An optional one that
+ *     is absent is left out
  */
 public record TraceEvent(
     String type, String source, long timeNs, long tagNs, Map<String, Object> fields) {

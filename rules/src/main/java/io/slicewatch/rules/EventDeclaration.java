@@ -1,15 +1,16 @@
 package io.slicewatch.rules;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An event type as a rule file declares it. Only the schema and the condition have a bearing on a rule's version.
+ * An event type as a rule file declares it. Only the schema and the condition have a bearing on a
+ * rule's version.
  *
  * @param spelling the event's name in JSON or a table: its {@code from}, or else its own name
  * @param fieldSpellings the same for each field, in order
@@ -19,7 +20,12 @@ import java.util.stream.Collectors;
  * @param condition its {@code if}
  */
 public record EventDeclaration(
-    EventSchema schema, String spelling, List<String> fieldSpellings, Set<String> newKeys, Set<String> sums, @Nullable Expr condition) {
+    EventSchema schema,
+    String spelling,
+    List<String> fieldSpellings,
+    Set<String> newKeys,
+    Set<String> sums,
+    @Nullable Expr condition) {
   /** Stands for each member of an array, in the spelling of a sum. */
   public static final String EACH = "[]";
 
@@ -38,7 +44,8 @@ public record EventDeclaration(
 
   /** The same event with no condition, and only the fields that an expression reads. */
   public EventDeclaration readBy(Expr expr) {
-    Set<String> unread = schema.fields().stream().map(EventSchema.Field::declaredName).collect(Collectors.toSet());
+    Set<String> unread =
+        schema.fields().stream().map(EventSchema.Field::declaredName).collect(Collectors.toSet());
     expr.forEach(part -> {
       if (part instanceof Expr.FieldRef read) {
         unread.remove(read.field().declaredName());
@@ -72,7 +79,9 @@ public record EventDeclaration(
         new EventSchema(name(), fields),
         spelling,
         fields.stream().map(field -> spelling(schema.indexOf(field.name()))).toList(),
-        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()), sums, condition);
+        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()),
+        sums,
+        condition);
   }
 
   /** Returns the declaration as a rule file has it, without the word {@code event}. */
@@ -81,8 +90,11 @@ public record EventDeclaration(
     StringJoiner text = new StringJoiner(", ", name() + from(name(), spelling) + "(", ")");
     for (EventSchema.Field field : schema.declaredFields()) {
       int i = schema.indexOf(field.name());
-      String type = (schema.isOptional(i) ? "optional " : "") + (isNewKey(i) ? "new key" : field.type().keyword());
-      String from = isSum(i) ? " from sum " + RuleText.quote(spelling(i)) : from(field.name(), spelling(i));
+      String type =
+          (schema.isOptional(i) ? "optional " : "")
+              + (isNewKey(i) ? "new key" : field.type().keyword());
+      String from =
+          isSum(i) ? " from sum " + RuleText.quote(spelling(i)) : from(field.name(), spelling(i));
       text.add(field.name() + ": " + type + from);
     }
     return text + (condition == null ? "" : " if " + RuleText.expr(condition));

@@ -1,9 +1,5 @@
 package io.slicewatch.rules;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
-import java.util.TreeMap;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.ast.Deadline;
@@ -14,6 +10,10 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.wire.FieldType;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The key of a rule's version: a hash of everything that can change its verdicts.

@@ -185,7 +185,8 @@ public final class RuleText {
   }
 
   private static String test(Expr operand, String rest, int outer) {
-    return bracket(expr(operand, COMPARISON_PRECEDENCE + 1) + " " + rest, COMPARISON_PRECEDENCE < outer);
+    return bracket(
+        expr(operand, COMPARISON_PRECEDENCE + 1) + " " + rest, COMPARISON_PRECEDENCE < outer);
   }
 
   private static String message(List<Expr> parts) {

@@ -1,15 +1,15 @@
 package io.slicewatch.traces;
 
-import tools.jackson.databind.node.MissingNode;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.JacksonException;
-import io.slicewatch.wire.Values;
-import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.traces.Members.Kind;
+import io.slicewatch.wire.Values;
 import java.math.BigDecimal;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Adds up the members of a JSON array, exactly. Only a declaration with a sum loads Jackson. */
 final class ArraySums {
@@ -30,13 +30,18 @@ final class ArraySums {
     String name = line.name(member);
     JsonNode array;
     try {
-      array = line.kind(member) == Kind.ARRAY || line.kind(member) == Kind.CELL ? JSON.readTree(line.text(member)) : MissingNode.getInstance();
+      array =
+          line.kind(member) == Kind.ARRAY || line.kind(member) == Kind.CELL
+              ? JSON.readTree(line.text(member))
+              : MissingNode.getInstance();
     } catch (JacksonException e) {
       throw line.wrong(member, "which is not a JSON array: " + e.getOriginalMessage());
     }
     BigDecimal total = add(array, name, path, places).movePointRight(places);
-    if (total.toBigInteger().bitLength() >= Long.SIZE || (places > 0 && !Values.isDecimal(total.longValue()))) {
-      throw new TraceException(1, name + path, "adds up to more than fits " + FieldValues.typeName(places));
+    if (total.toBigInteger().bitLength() >= Long.SIZE
+        || (places > 0 && !Values.isDecimal(total.longValue()))) {
+      throw new TraceException(
+          1, name + path, "adds up to more than fits " + FieldValues.typeName(places));
     }
     return total.longValue();
   }
@@ -52,26 +57,39 @@ final class ArraySums {
       }
       BigDecimal total = BigDecimal.ZERO;
       for (int i = 0; i < value.size(); i++) {
-        total = total.add(add(value.get(i), where + "[" + i + "]", rest.substring(EventDeclaration.EACH.length()), places));
+        total =
+            total.add(
+                add(
+                    value.get(i),
+                    where + "[" + i + "]",
+                    rest.substring(EventDeclaration.EACH.length()),
+                    places));
       }
       return total;
     }
     // The longest name that a member has counts, since a name may have dots itself.
-    int end = rest.contains(EventDeclaration.EACH) ? rest.indexOf(EventDeclaration.EACH) : rest.length();
+    int end =
+        rest.contains(EventDeclaration.EACH) ? rest.indexOf(EventDeclaration.EACH) : rest.length();
     while (end > 0 && !value.has(rest.substring(1, end))) {
       end = rest.lastIndexOf('.', end - 1);
     }
     if (end == 0) {
       throw new TraceException(1, where + rest, "is missing");
     }
-    return add(value.get(rest.substring(1, end)), where + rest.substring(0, end), rest.substring(end), places);
+    return add(
+        value.get(rest.substring(1, end)),
+        where + rest.substring(0, end),
+        rest.substring(end),
+        places);
   }
 
   private static BigDecimal number(JsonNode value, String where, int places) {
     String text = value.isValueNode() ? value.asString().strip() : "";
-    if (!FieldValues.NUMBER.matcher(text).matches() || new BigDecimal(text).stripTrailingZeros().scale() > places) {
+    if (!FieldValues.NUMBER.matcher(text).matches()
+        || new BigDecimal(text).stripTrailingZeros().scale() > places) {
       String wanted = places == 0 ? "a whole number" : "a number with up to 6 places";
-      throw new TraceException(1, where, "is not " + wanted + ", and is added to " + FieldValues.typeName(places));
+      throw new TraceException(
+          1, where, "is not " + wanted + ", and is added to " + FieldValues.typeName(places));
     }
     return new BigDecimal(text);
   }

@@ -1,17 +1,17 @@
 package io.slicewatch.traces;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The event types that a trace is read against, as tables. Threads may share one. */
 public final class Declarations {
@@ -46,7 +46,6 @@ public final class Declarations {
   /** By type. Null unless some type of its spelling has a condition. */
   final @Nullable Selector[] selectors;
 
-
   private final boolean[] decided = new boolean[Meaning.values().length];
   private final int[] memberByMeaning = new int[Meaning.values().length];
   private final BitSet fields = new BitSet();
@@ -55,7 +54,9 @@ public final class Declarations {
   private final List<EventSchema> schemas;
   private final Set<String> names;
 
-  /** The types of one spelling form a chain: by name, and then in the order in which they are tried. */
+  /**
+   * The types of one spelling form a chain: by name, and then in the order in which they are tried.
+   */
   private final int[] firstBySpelling;
 
   private final int[] nextByType;
@@ -67,8 +68,8 @@ public final class Declarations {
   }
 
   /**
-   * Declares types that may share a spelling. A line is read by the first of a name that holds
-   * at its time, and whose fields it has. Events refer to the types by their index here.
+   * Declares types that may share a spelling. A line is read by the first of a name that holds at
+   * its time, and whose fields it has. Events refer to the types by their index here.
    */
   public static Declarations of(List<TypeReading> readings, TraceOptions options) {
     return new Declarations(options, readings, TypeReading.NEWEST_NS);
@@ -105,10 +106,15 @@ public final class Declarations {
     this.firstBySpelling = new int[types.size()];
     this.nextByType = new int[types.size()];
     Arrays.fill(firstBySpelling, Events.UNDECLARED);
-    List<Integer> byName = IntStream.range(0, types.size()).boxed().sorted(Comparator.comparing(type -> types.get(type).name())).toList();
+    List<Integer> byName =
+        IntStream.range(0, types.size())
+            .boxed()
+            .sorted(Comparator.comparing(type -> types.get(type).name()))
+            .toList();
     Set<String> conditional =
         readings.stream()
-            .filter(reading -> reading.wantedBy().stream().anyMatch(each -> each.condition() != null))
+            .filter(
+                reading -> reading.wantedBy().stream().anyMatch(each -> each.condition() != null))
             .map(reading -> reading.type().spelling())
             .collect(Collectors.toSet());
     for (int type : byName.reversed()) {

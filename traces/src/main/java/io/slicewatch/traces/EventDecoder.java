@@ -1,14 +1,12 @@
 package io.slicewatch.traces;
 
 import static java.util.Objects.requireNonNull;
-import io.slicewatch.wire.Varints;
-import io.slicewatch.wire.Values;
-import io.slicewatch.traces.FieldLayout.Role;
-import io.slicewatch.rules.program.Frame;
-import org.jspecify.annotations.Nullable;
+
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.traces.FieldLayout.Role;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -16,11 +14,14 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Utf8;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a line's members their meaning, the same for every format. It is for one thread. */
 final class EventDecoder {
@@ -97,7 +98,9 @@ final class EventDecoder {
     append(type, offset);
   }
 
-  /** Appends each event of the line's spelling whose condition may hold, or else an ignored line. */
+  /**
+   * Appends each event of the line's spelling whose condition may hold, or else an ignored line.
+   */
   private void appendSelected(int firstType, int offset) {
     int first = events.size;
     boolean isLost = events.lost[first];
@@ -128,7 +131,8 @@ final class EventDecoder {
   /** Whether part of a condition is surely false. Of a dropped event, only keys can show that. */
   private boolean fails(Selector.Test test, boolean keysOnly, int offset) {
     FieldLayout read = test.fields();
-    if (!read.isIn(line, false) || (keysOnly && Arrays.stream(read.types).anyMatch(type -> type != FieldType.KEY))) {
+    if (!read.isIn(line, false)
+        || (keysOnly && Arrays.stream(read.types).anyMatch(type -> type != FieldType.KEY))) {
       return false;
     }
     Frame scratch = frame == null ? new Frame() : frame;
@@ -201,11 +205,11 @@ final class EventDecoder {
     }
   }
 
-
   private void checkKeys(int type, int lineOffset) {
     int[] ids = declared.layouts[type].ids;
     for (int field = 0; field < ids.length; field++) {
-      if (declared.layouts[type].types[field] == FieldType.KEY && line.hasValue(line.find(ids[field]))) {
+      if (declared.layouts[type].types[field] == FieldType.KEY
+          && line.hasValue(line.find(ids[field]))) {
         EventSchema.Field key = declared.schemas().get(type).fields().get(field);
         events.tableKeys.see(key, line, line.find(ids[field]), lineOffset);
       }

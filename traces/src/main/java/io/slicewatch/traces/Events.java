@@ -1,13 +1,14 @@
 package io.slicewatch.traces;
 
-import java.util.stream.IntStream;
 import io.slicewatch.wire.Tags;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Consecutive lines of a trace, decoded. Blank lines are left out, and undeclared ones are kept,
- * because they move their source's clock. A line that is several events has an entry for each. A reader reuses this object for its next lines.
+ * because they move their source's clock. A line that is several events has an entry for each. A
+ * reader reuses this object for its next lines.
  */
 public final class Events {
   /** The time or tag of a line that gives none. */
@@ -64,7 +65,9 @@ public final class Events {
     return size == 0 ? 0 : ends[size - 1];
   }
 
-  /** Gives the event that has been reserved the line, time, source and marks of its line's first. */
+  /**
+   * Gives the event that has been reserved the line, time, source and marks of its line's first.
+   */
   void repeatHead(int first) {
     lines[size] = lines[first];
     sources[size] = sources[first];
@@ -107,8 +110,7 @@ public final class Events {
     int[] order = backwards ? linesBackwards(bytes, count) : IntStream.range(0, count).toArray();
     for (int event = 0; event < count; event++, events.size++) {
       var _ = events.reserve();
-      packed.position(
-          PACKED_HEAD_BYTES + order[event] * PACKED_LINE_BYTES);
+      packed.position(PACKED_HEAD_BYTES + order[event] * PACKED_LINE_BYTES);
       events.timesNs[event] = packed.getLong();
       events.tagsNs[event] = packed.getLong();
       events.lines[event] = packed.getInt();

@@ -1,8 +1,8 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
 import org.jspecify.annotations.Nullable;
 
 /** Where a line has each field of one declaration, and how that is read. */
@@ -38,14 +38,18 @@ final class FieldLayout {
       int end = event.isSum(field) ? path.indexOf(EventDeclaration.EACH) : path.length();
       ids[field] = members.add(path.substring(0, end));
       sumPaths[field] = event.isSum(field) ? path.substring(end) : null;
-      roles[field] = schema.fields().get(field).isPresence() ? Role.PRESENCE : schema.isOptional(field) ? Role.OPTIONAL : Role.REQUIRED;
+      roles[field] =
+          schema.fields().get(field).isPresence()
+              ? Role.PRESENCE
+              : schema.isOptional(field) ? Role.OPTIONAL : Role.REQUIRED;
     }
   }
 
   /** Whether a line has a member for each field that it must have, or for each such key. */
   boolean isIn(Members line, boolean keysOnly) {
     for (int field = 0; field < ids.length; field++) {
-      boolean isNeeded = roles[field] == Role.REQUIRED && (!keysOnly || types[field] == FieldType.KEY);
+      boolean isNeeded =
+          roles[field] == Role.REQUIRED && (!keysOnly || types[field] == FieldType.KEY);
       if (isNeeded && line.find(ids[field]) < 0) {
         return false;
       }

@@ -1,8 +1,8 @@
 package io.slicewatch.traces;
 
-import java.nio.charset.StandardCharsets;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

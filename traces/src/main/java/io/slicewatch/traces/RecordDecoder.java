@@ -1,9 +1,9 @@
 package io.slicewatch.traces;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.slicewatch.engine.Sources;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Decodes records that are one JSON object each, so that a wrong one spoils no other. */
 public final class RecordDecoder {

@@ -1,12 +1,12 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.program.Condition;
-import io.slicewatch.rules.ast.Expr;
-import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.EventDeclaration;
-import java.util.function.Predicate;
+import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.program.Condition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Tells whether a line can be an event whose declaration has an {@code if}, before its other fields

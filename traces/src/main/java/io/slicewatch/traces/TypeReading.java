@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
-import java.util.List;
 import io.slicewatch.rules.EventDeclaration;
+import java.util.List;
 
 /**
  * One way to read the lines that have a declaration's spelling, and whose time is from {@code
@@ -10,7 +10,8 @@ import io.slicewatch.rules.EventDeclaration;
  * @param wantedBy the event's declarations whose conditions decide if a line is one. It is enough
  *     that one of them has no condition, or one that holds
  */
-public record TypeReading(EventDeclaration type, List<EventDeclaration> wantedBy, long fromNs, long untilNs) {
+public record TypeReading(
+    EventDeclaration type, List<EventDeclaration> wantedBy, long fromNs, long untilNs) {
   /** The time by which a line is read if it has none, and nothing says when it was written. */
   public static final long NEWEST_NS = Long.MAX_VALUE - 1;
 

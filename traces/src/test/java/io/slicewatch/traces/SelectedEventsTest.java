@@ -1,13 +1,14 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.RuleSet;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.rules.RuleSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lines are read against declarations with optional fields, conditions and sums. */
 class SelectedEventsTest {
@@ -27,7 +28,9 @@ class SelectedEventsTest {
   }
 
   private static List<String> events(String text) {
-    return read(text).events().stream().map(event -> event.replaceFirst(" \\S+ ", "").replace("\0", "")).toList();
+    return read(text).events().stream()
+        .map(event -> event.replaceFirst(" \\S+ ", "").replace("\0", ""))
+        .toList();
   }
 
   private static String hold(int second, String rest) {
@@ -89,7 +92,9 @@ class SelectedEventsTest {
   void anArraysMembersAreAddedExactly(String legs, String outcome) {
     // An escape in a name takes a line to the general parser.
     for (String id : List.of("id", "\\u0069d")) {
-      String line = "{\"event\":\"entry\",\"time\":1799056800,\"%s\":1,\"book\":{\"legs\":%s,\"x\":1}}".formatted(id, legs);
+      String line =
+          "{\"event\":\"entry\",\"time\":1799056800,\"%s\":1,\"book\":{\"legs\":%s,\"x\":1}}"
+              .formatted(id, legs);
       if (outcome.startsWith("entry")) {
         assertThat(events(line)).containsExactly(outcome);
       } else {

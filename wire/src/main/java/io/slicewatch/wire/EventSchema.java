@@ -72,7 +72,10 @@ public record EventSchema(String name, List<Field> fields) {
   @Override
   public String toString() {
     return declaredFields().stream()
-        .map(field -> field.name() + (isOptional(fields.indexOf(field)) ? ": optional " : ": ") + field.type().keyword())
+        .map(field ->
+            field.name()
+                + (isOptional(fields.indexOf(field)) ? ": optional " : ": ")
+                + field.type().keyword())
         .collect(Collectors.joining(", ", name + "(", ")"));
   }
 }

@@ -26,7 +26,9 @@ public final class Values {
 
   private Values() {}
 
-  /** Returns the encoded value of an optional field that is absent. The caller must not change it. */
+  /**
+   * Returns the encoded value of an optional field that is absent. The caller must not change it.
+   */
   public static byte[] filler(FieldType type) {
     return type == FieldType.KEY ? FILLER_KEY : ZERO;
   }

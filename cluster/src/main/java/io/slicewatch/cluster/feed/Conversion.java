@@ -1,13 +1,10 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.rules.program.Frame;
-import io.slicewatch.rules.program.Condition;
-import io.slicewatch.rules.ast.Expr;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.program.Condition;
 import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.EventSchema.Field;
 import io.slicewatch.wire.FieldType;
@@ -15,8 +12,10 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites events from the fields that their source declared to those that the rules declare.
@@ -58,14 +57,23 @@ public final class Conversion {
     this.fromFields = fields.stream().mapToInt(field -> from.indexOf(field.name())).toArray();
     this.offsets = new int[fromTypes.length];
     this.fromPresences = IntStream.range(0, fromTypes.length).map(from::presenceOf).toArray();
-    this.presenceSubjects = fields.stream().mapToInt(field -> field.isPresence() ? type.schema().indexOf(field.declaredName()) : -1).toArray();
+    this.presenceSubjects =
+        fields.stream()
+            .mapToInt(
+                field -> field.isPresence() ? type.schema().indexOf(field.declaredName()) : -1)
+            .toArray();
     this.isOptional = new boolean[fields.size()];
     this.isWritten = new boolean[fields.size()];
-    IntStream.of(presenceSubjects).filter(field -> field >= 0).forEach(field -> isOptional[field] = true);
+    IntStream.of(presenceSubjects)
+        .filter(field -> field >= 0)
+        .forEach(field -> isOptional[field] = true);
     Expr test = type.declaration().condition();
     this.condition = test == null ? null : new Condition(test, type.declaration());
     this.verbatim =
-        fields.size() <= fromTypes.length && from.fields().subList(0, fields.size()).equals(fields) && IntStream.range(0, fields.size()).allMatch(field -> isOptional[field] == fromPresences[field] >= 0);
+        fields.size() <= fromTypes.length
+            && from.fields().subList(0, fields.size()).equals(fields)
+            && IntStream.range(0, fields.size())
+                .allMatch(field -> isOptional[field] == fromPresences[field] >= 0);
   }
 
   /** Whether a field that is sent as one type can be read as another, if its value fits. */
@@ -87,7 +95,8 @@ public final class Conversion {
                 || presenceSubjects[field] >= 0
                 || (fromFields[field] < 0
                     ? isOptional[field]
-                    : fromTypes[fromFields[field]] == type.fieldTypes()[field] && (isOptional[field] || fromPresences[fromFields[field]] < 0)));
+                    : fromTypes[fromFields[field]] == type.fieldTypes()[field]
+                        && (isOptional[field] || fromPresences[fromFields[field]] < 0)));
   }
 
   /** Whether an event, in the rules' layout, fails its declaration's {@code if}. */
@@ -124,7 +133,10 @@ public final class Conversion {
       }
       int given = fromFields[field];
       boolean isAbsent = given < 0 || isAbsent(given, bytes);
-      isWritten[field] = !isAbsent && offsets[given] >= 0 && write(fromTypes[given], types[field], bytes, offsets[given], target);
+      isWritten[field] =
+          !isAbsent
+              && offsets[given] >= 0
+              && write(fromTypes[given], types[field], bytes, offsets[given], target);
       if (isAbsent && isOptional[field]) {
         byte[] filler = Values.filler(types[field]);
         target.writeRaw(filler, 0, filler.length);
@@ -139,7 +151,9 @@ public final class Conversion {
     return true;
   }
 
-  /** Whether the source says that an optional field has no value. A lost key shows it by its filler. */
+  /**
+   * Whether the source says that an optional field has no value. A lost key shows it by its filler.
+   */
   private boolean isAbsent(int given, byte[] bytes) {
     int presence = fromPresences[given];
     if (presence < 0 || offsets[given] < 0) {
@@ -148,7 +162,13 @@ public final class Conversion {
     byte[] filler = Values.filler(FieldType.KEY);
     return offsets[presence] >= 0
         ? bytes[offsets[presence]] == 0
-        : Arrays.equals(bytes, offsets[given], offsets[given] + Keys.length(bytes, offsets[given]), filler, 0, filler.length);
+        : Arrays.equals(
+            bytes,
+            offsets[given],
+            offsets[given] + Keys.length(bytes, offsets[given]),
+            filler,
+            0,
+            filler.length);
   }
 
   private boolean write(

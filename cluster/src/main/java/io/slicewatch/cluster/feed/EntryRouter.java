@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.rules.program.Frame;
 import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneRecords;
@@ -16,6 +15,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.EventSchema;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,7 +179,11 @@ public record Post(
 
     /** How many lines its first few records have. */
     int linesOf(long records) {
-      return IntStream.range(0, lines.size()).filter(this::startsRecord).skip(records).findFirst().orElse(lines.size());
+      return IntStream.range(0, lines.size())
+          .filter(this::startsRecord)
+          .skip(records)
+          .findFirst()
+          .orElse(lines.size());
     }
 
     private boolean startsRecord(int line) {

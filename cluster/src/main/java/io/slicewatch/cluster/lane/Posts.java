@@ -375,8 +375,6 @@ final class Posts {
   }
 
   private static int repeats(Post.Part part, @Nullable Source known) {
-    return known == null
-        ? 0
-        : part.linesOf(Math.max(0, known.nextSequence - part.firstSequence()));
+    return known == null ? 0 : part.linesOf(Math.max(0, known.nextSequence - part.firstSequence()));
   }
 }

@@ -130,8 +130,8 @@ final class Relays {
 
   /**
    * The first part has the events without a source, and each other part has one source's. All are
-   * numbered from the log's position, which advances by at least one for each record. Events
-   * that outnumber their records take the next batch's numbers, so they are kept apart from it.
+   * numbered from the log's position, which advances by at least one for each record. Events that
+   * outnumber their records take the next batch's numbers, so they are kept apart from it.
    */
   private void write(Post post, Post.Relay relay, PostWriter writer, Source owner) {
     Post.Part log = post.parts().getFirst();
@@ -140,7 +140,11 @@ final class Relays {
     } else {
       Post.Part unnamed = log.numbered(incarnationOf(log, log, UNNAMED), log.firstSequence());
       if (log.records() < log.lines().size()) {
-        unnamed = log.numbered(Hashing.komihash5_0().hashLongLongToLong(unnamed.incarnation(), log.firstSequence()), log.firstSequence());
+        unnamed =
+            log.numbered(
+                Hashing.komihash5_0()
+                    .hashLongLongToLong(unnamed.incarnation(), log.firstSequence()),
+                log.firstSequence());
       }
       writer.write(unnamed.unordered(Post.Line::timeNs), 0, 0, owner);
     }

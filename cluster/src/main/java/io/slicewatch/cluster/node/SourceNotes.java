@@ -48,11 +48,14 @@ final class SourceNotes {
     for (int i = 0; i < fields.size(); i++) {
       EventSchema.Field field = fields.get(i);
       int old = before.schema().indexOf(field.name());
-      if (after.isDispensable(i) || field.isPresence() || (after.schema().isOptional(i) && old < 0)) {
+      if (after.isDispensable(i)
+          || field.isPresence()
+          || (after.schema().isOptional(i) && old < 0)) {
         continue;
       }
       if (old < 0
-          || (!after.schema().isOptional(i) && (before.isDispensable(old) || before.schema().isOptional(old)))
+          || (!after.schema().isOptional(i)
+              && (before.isDispensable(old) || before.schema().isOptional(old)))
           || !Conversion.converts(before.fieldTypes()[old], field.type())) {
         notes.add(
             "Every %s must now have the %s field %s. One that lacks it is refused, and is a gap for every rule that uses %1$s."

@@ -63,8 +63,9 @@ final class TypePlan {
       this.keyCells = keyCells;
       this.cell = cell;
       this.isInPlace =
-          keyCells.length > 0 && IntStream.range(0, keyCells.length)
-              .allMatch(i -> keyCells[i] == keyCells[0] + i * EventType.FIELD_CELLS);
+          keyCells.length > 0
+              && IntStream.range(0, keyCells.length)
+                  .allMatch(i -> keyCells[i] == keyCells[0] + i * EventType.FIELD_CELLS);
       this.next = next;
     }
   }

@@ -47,7 +47,8 @@ class ScoutTest {
 
   @Test
   void whatWasReportedEarlyIsAViolationAlsoWhenTheStallBecomesAGap() {
-    int early = RandomCase.seedsOfWholeLanguage(200).map(seed -> runWithStalls(seed, Fate.values())).sum();
+    int early =
+        RandomCase.seedsOfWholeLanguage(200).map(seed -> runWithStalls(seed, Fate.values())).sum();
 
     assertThat(early).as("violations that came early").isGreaterThan(100);
   }

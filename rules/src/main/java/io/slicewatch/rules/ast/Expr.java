@@ -1,10 +1,10 @@
 package io.slicewatch.rules.ast;
 
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 

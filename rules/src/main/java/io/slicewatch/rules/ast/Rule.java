@@ -1,7 +1,7 @@
 package io.slicewatch.rules.ast;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,16 @@ public record Rule(
 
   public Rule withStates(List<State> others) {
     return new Rule(
-        name, parameters, info, variables, triggers, conditions, List.copyOf(others), text, place, outline);
+        name,
+        parameters,
+        info,
+        variables,
+        triggers,
+        conditions,
+        List.copyOf(others),
+        text,
+        place,
+        outline);
   }
 
   /** Whether this is a form "at most N" with N over 1. One more event never spares it a failure. */
@@ -52,7 +61,8 @@ public record Rule(
 
   /** The one-line form that has these states, and this rule for its outline. */
   public Rule asOutlineOf(List<State> exact) {
-    return new Rule(name, parameters, info, variables, triggers, conditions, exact, text, place, this);
+    return new Rule(
+        name, parameters, info, variables, triggers, conditions, exact, text, place, this);
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.ast;
 
-import java.util.stream.IntStream;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 
 /**
  * The pattern of a {@code like}: {@code *} is any run of code points, {@code ?} is one, and a

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.program;
 
-import java.util.stream.IntStream;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -13,6 +12,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One declaration of an event type, and the routes from it to rules. */
@@ -127,7 +127,8 @@ public final class EventType {
     }
     byte[] absent = absent(field);
     int end = offset + Values.length(fieldTypes[field], bytes, offset);
-    return (presence < 0 && !isDispensable(field)) || !Arrays.equals(bytes, offset, end, absent, 0, absent.length);
+    return (presence < 0 && !isDispensable(field))
+        || !Arrays.equals(bytes, offset, end, absent, 0, absent.length);
   }
 
   /** The types of the fields, in order. The caller must not change the array. */

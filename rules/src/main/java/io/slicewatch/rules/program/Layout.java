@@ -14,7 +14,8 @@ import java.util.Set;
  * <p>A position is the top bits of the keys' hashes, one after another. The leading parameter gives
  * the top 32 bits, so that rules with the same leading parameter share shards. The other parameters
  * share the low 32 evenly, with one more share for readers if the rule has any. A rule with one
- * parameter and no reader uses all 64 bits of its key's hash. One with no parameter lies at position 0.
+ * parameter and no reader uses all 64 bits of its key's hash. One with no parameter lies at
+ * position 0.
  *
  * <p>A binding covers every position that starts with the bits of the leading parameters that it
  * has: a point, a range, or everything. A binding that contains another therefore covers no more

@@ -178,7 +178,8 @@ final class Linker {
   private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
     Set<String> dispensable = new TreeSet<>();
     for (EventSchema.Field field : event.schema().fields()) {
-      if (!field.isPresence() && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
+      if (!field.isPresence()
+          && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
         dispensable.add(field.name());
       }
     }

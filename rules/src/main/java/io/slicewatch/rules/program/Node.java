@@ -1,11 +1,11 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.Wildcards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.ast.Wildcards;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.List;
@@ -259,7 +259,10 @@ final class Node {
       Text text = argument.text(frame, frame.left);
       return pattern.matches(text.bytes, text.offset, text.length) ? 1 : 0;
     } else if (options != null) {
-      boolean isListed = argument.isText ? options.has(argument.text(frame, frame.left)) : options.has(argument.number(frame));
+      boolean isListed =
+          argument.isText
+              ? options.has(argument.text(frame, frame.left))
+              : options.has(argument.number(frame));
       return isListed ? 1 : 0;
     }
     long value = argument.number(frame);

@@ -1,12 +1,12 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.wire.FieldType;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.wire.FieldType;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The list of an {@code in}, sorted, so that a long one costs a step only a few comparisons. */
 final class Options {
@@ -27,9 +27,12 @@ final class Options {
         case Expr.BoolLiteral bool -> listed.add(bool.value() ? 1 : 0);
         case Expr.IntLiteral whole when !isDecimal -> listed.add(whole.value());
         case Expr.IntLiteral whole ->
-            listed.add(Math.clamp(whole.value(), -Long.MAX_VALUE / MILLION, Long.MAX_VALUE / MILLION) * MILLION);
+            listed.add(
+                Math.clamp(whole.value(), -Long.MAX_VALUE / MILLION, Long.MAX_VALUE / MILLION)
+                    * MILLION);
         case Expr.DecimalLiteral exact when isDecimal -> listed.add(exact.millionths());
-        case Expr.DecimalLiteral exact when exact.millionths() % MILLION == 0 -> listed.add(exact.millionths() / MILLION);
+        case Expr.DecimalLiteral exact when exact.millionths() % MILLION == 0 ->
+            listed.add(exact.millionths() / MILLION);
         case Expr.DecimalLiteral _ -> {}
       }
     }
@@ -46,7 +49,14 @@ final class Options {
     int high = texts.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = Arrays.compare(texts[middle], 0, texts[middle].length, text.bytes, text.offset, text.offset + text.length);
+      int order =
+          Arrays.compare(
+              texts[middle],
+              0,
+              texts[middle].length,
+              text.bytes,
+              text.offset,
+              text.offset + text.length);
       if (order == 0) {
         return true;
       }

@@ -1,18 +1,18 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.EventSchema;
-import io.slicewatch.rules.syntax.Syntax.FieldDecl;
-import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.EventDeclaration;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.syntax.Syntax.FieldDecl;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one event's fields and its condition, and builds its declaration. */
 final class EventChecker {
@@ -65,7 +65,10 @@ final class EventChecker {
     }
     condition.forEach(part -> {
       if (part instanceof Expr.Time) {
-        errors.add(term.token(), "this 'if' reads only the event's fields, and not 'time'", "test the time in a line of a state");
+        errors.add(
+            term.token(),
+            "this 'if' reads only the event's fields, and not 'time'",
+            "test the time in a line of a state");
       }
     });
     return Saturation.markOfFields(condition);
@@ -83,6 +86,9 @@ final class EventChecker {
   }
 
   private static Set<String> namesOf(Syntax.EventDecl event, Predicate<FieldDecl> test) {
-    return event.fields().stream().filter(test).map(field -> field.field().name().text()).collect(Collectors.toUnmodifiableSet());
+    return event.fields().stream()
+        .filter(test)
+        .map(field -> field.field().name().text())
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

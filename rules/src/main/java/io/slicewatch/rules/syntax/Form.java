@@ -34,7 +34,8 @@ record Form(Token origin, Sentence sentence, @Nullable List<Term> message) {
       implements Sentence {}
 
   /** {@code A matched by B [on F, G] within T}. */
-  record MatchedBy(Events one, Events other, List<Token> fields, long withinNs) implements Sentence {}
+  record MatchedBy(Events one, Events other, List<Token> fields, long withinNs)
+      implements Sentence {}
 
   /** {@code never both A and B [within T]}. */
   record NeverBoth(Events one, Events other, long withinNs) implements Sentence {}

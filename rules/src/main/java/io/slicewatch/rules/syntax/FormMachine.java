@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.Map;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -16,6 +15,7 @@ import io.slicewatch.rules.syntax.Token.Kind;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -115,8 +115,15 @@ final class FormMachine {
       Events awaited = sides.get(1 - i);
       state(seen(sides, i));
       for (Assign kept : keep) {
-        Term differs = new Syntax.Binary(kept.value().token(), Operator.NOT_EQUAL, kept.value(), new Syntax.Name(kept.variable()));
-        String message = "%s and %s differ in %s".formatted(sides.get(0).names(), sides.get(1).names(), kept.value().token().text());
+        Term differs =
+            new Syntax.Binary(
+                kept.value().token(),
+                Operator.NOT_EQUAL,
+                kept.value(),
+                new Syntax.Name(kept.variable()));
+        String message =
+            "%s and %s differ in %s"
+                .formatted(sides.get(0).names(), sides.get(1).names(), kept.value().token().text());
         on(awaited, differs, List.of(), message, DONE);
       }
       on(awaited, null, DONE);

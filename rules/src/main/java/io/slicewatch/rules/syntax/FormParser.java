@@ -1,11 +1,11 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.ArrayList;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Form.Sentence;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
 import io.slicewatch.rules.syntax.Token.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 

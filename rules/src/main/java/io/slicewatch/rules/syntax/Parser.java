@@ -93,7 +93,10 @@ final class Parser {
       tokens.expect(")", "put ',' between fields and ')' after the last");
       condition = tokens.accept("if") ? terms.expression() : null;
       if (tokens.at("with")) {
-        throw tokens.abandon(tokens.peek(), "this release has no look-ups", "have the event's source send the field");
+        throw tokens.abandon(
+            tokens.peek(),
+            "this release has no look-ups",
+            "have the event's source send the field");
       }
     } catch (Abandon e) {
       recover(DECLARATIONS);

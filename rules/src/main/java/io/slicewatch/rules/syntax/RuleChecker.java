@@ -1,9 +1,8 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.EventDeclaration;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,11 @@ final class RuleChecker {
   private boolean arrowsResolved = true;
 
   RuleChecker(
-      RuleDecl declared, Map<String, EventSchema> events, Map<String, EventDeclaration> declarations, Set<String> brokenEvents, Errors errors) {
+      RuleDecl declared,
+      Map<String, EventSchema> events,
+      Map<String, EventDeclaration> declarations,
+      Set<String> brokenEvents,
+      Errors errors) {
     this.declarations = declarations;
     this.declared = declared;
     this.errors = errors;
@@ -312,12 +316,15 @@ final class RuleChecker {
       }
       alike.computeIfAbsent(withCondition(own, event), _ -> new ArrayList<>()).add(trigger);
     }
-    return alike.entrySet().stream().map(each -> each.getKey().withTriggers(List.copyOf(each.getValue()))).toList();
+    return alike.entrySet().stream()
+        .map(each -> each.getKey().withTriggers(List.copyOf(each.getValue())))
+        .toList();
   }
 
   private boolean isPlain(Trigger trigger) {
     EventDeclaration event = Objects.requireNonNull(declarations.get(trigger.event()));
-    return event.condition() == null && event.schema().fields().stream().noneMatch(EventSchema.Field::isPresence);
+    return event.condition() == null
+        && event.schema().fields().stream().noneMatch(EventSchema.Field::isPresence);
   }
 
   private Transition withCondition(Transition line, EventDeclaration event) {
@@ -326,8 +333,12 @@ final class RuleChecker {
       return line;
     }
     conditions.put(event.name(), condition);
-    Expr guard = line.guard() == null ? condition : new Expr.Binary(Expr.Operator.AND, condition, line.guard(), FieldType.BOOL);
-    return new Transition(line.triggers(), guard, line.assignments(), line.failure(), line.target(), line.place());
+    Expr guard =
+        line.guard() == null
+            ? condition
+            : new Expr.Binary(Expr.Operator.AND, condition, line.guard(), FieldType.BOOL);
+    return new Transition(
+        line.triggers(), guard, line.assignments(), line.failure(), line.target(), line.place());
   }
 
   private Transition transition(LineDecl line, List<Trigger> named, TermChecker terms) {

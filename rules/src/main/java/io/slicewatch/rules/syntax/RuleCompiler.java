@@ -1,7 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -19,7 +17,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Compiles rule files as one scope: parses each, gathers the events, then checks each rule. */
 public final class RuleCompiler {
@@ -76,7 +76,8 @@ public final class RuleCompiler {
       return;
     }
     long optional = event.fields().stream().filter(Syntax.FieldDecl::isOptional).count();
-    String limit = MAX_FIELDS + " fields" + (optional == 0 ? "" : ", and an optional one counts twice");
+    String limit =
+        MAX_FIELDS + " fields" + (optional == 0 ? "" : ", and an optional one counts twice");
     refuseIf(event.fields().size() + optional > MAX_FIELDS, event.name(), "an event", limit);
     EventDeclaration declaration = EventChecker.check(event, errors);
     EventDeclaration earlier = declarations.putIfAbsent(name, declaration);
@@ -88,10 +89,15 @@ public final class RuleCompiler {
           event.name(),
           "event '" + name + "' is declared differently at " + first.place(),
           "remove one, or make both 'event " + earlier + "'");
-    } else if (!namesake.name().text().equals(name) && (namesake.condition() == null || event.condition() == null)) {
+    } else if (!namesake.name().text().equals(name)
+        && (namesake.condition() == null || event.condition() == null)) {
       errors.add(
           event.spelling(),
-          "event " + namesake.name().describe() + " at " + namesake.name().place() + " is spelled like this too",
+          "event "
+              + namesake.name().describe()
+              + " at "
+              + namesake.name().place()
+              + " is spelled like this too",
           "give each an 'if' after its fields, or declare only one");
     }
     refuseIf(
@@ -125,7 +131,10 @@ public final class RuleCompiler {
     RuleChecker checker = new RuleChecker(declared, events, declarations, brokenEvents, errors);
     Rule rule = checker.check();
     if (rule != null && declared.form() != null) {
-      RuleDecl exact = declared.withMachine(FormMachine.exact(declared.form(), checker.triggers(), typesOf(declared.form().sentence())));
+      RuleDecl exact =
+          declared.withMachine(
+              FormMachine.exact(
+                  declared.form(), checker.triggers(), typesOf(declared.form().sentence())));
       Rule machine = new RuleChecker(exact, events, declarations, brokenEvents, errors).check();
       rule = machine == null ? null : rule.asOutlineOf(machine.states());
     }
@@ -144,7 +153,8 @@ public final class RuleCompiler {
           .map(ref -> events.get(ref.name().text()))
           .filter(Objects::nonNull)
           .flatMap(event -> event.fields().stream())
-          .forEach(field -> types.merge(field.name(), field.type(), (a, b) -> TermChecker.takes(b, a) ? b : a));
+          .forEach(field ->
+              types.merge(field.name(), field.type(), (a, b) -> TermChecker.takes(b, a) ? b : a));
     }
     return types;
   }

@@ -53,7 +53,9 @@ final class SlicingChecker {
     int unbound = rule.fullMask() & ~bound;
     errors.add(
         declared.name(),
-        rule.parameters().isEmpty() ? "this rule names no event" : "no event of this rule has all of its parameters " + names(rule.fullMask()),
+        rule.parameters().isEmpty()
+            ? "this rule names no event"
+            : "no event of this rule has all of its parameters " + names(rule.fullMask()),
         bound == 0
             ? "add an 'on' line to the first state"
             : unbound != 0

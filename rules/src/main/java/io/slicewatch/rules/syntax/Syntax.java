@@ -14,7 +14,12 @@ final class Syntax {
   record Typed(Token name, FieldType type) {}
 
   /** An event's declaration. A broken one had a syntax error, and may lack fields. */
-  record EventDecl(Token name, Token spelling, List<FieldDecl> fields, @Nullable Term condition, boolean broken) {}
+  record EventDecl(
+      Token name,
+      Token spelling,
+      List<FieldDecl> fields,
+      @Nullable Term condition,
+      boolean broken) {}
 
   /** A field. Its spelling is the string after {@code from}, or else its name. */
   record FieldDecl(Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling) {}

@@ -1,18 +1,18 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.Wildcards;
-import java.util.HashSet;
-import java.util.Set;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.ast.Wildcards;
 import io.slicewatch.rules.syntax.Syntax.Term;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and so does every term around it, without a second error.
  */
 final class TermChecker {
-  private static final String LIKE_WITH_LIKE = "compare like with like; a key is text, as in \"42\"";
+  private static final String LIKE_WITH_LIKE =
+      "compare like with like; a key is text, as in \"42\"";
 
   private final Map<String, Expr.VariableRef> variables;
   private final List<EventSchema> events;
@@ -126,13 +127,18 @@ final class TermChecker {
     Expr value = resolve(term);
     String name = term.token().text();
     if (value != null && mayBeAbsent(value) && !present.contains(name)) {
-      return error(term, "'" + name + "' may be absent here", "test it first, as in: if has(" + name + ") and ...");
+      return error(
+          term,
+          "'" + name + "' may be absent here",
+          "test it first, as in: if has(" + name + ") and ...");
     }
     return value;
   }
 
   private boolean mayBeAbsent(Expr value) {
-    return value instanceof Expr.FieldRef field && subject != null && subject.isOptional(subject.indexOf(field.name()));
+    return value instanceof Expr.FieldRef field
+        && subject != null
+        && subject.isOptional(subject.indexOf(field.name()));
   }
 
   private @Nullable Expr has(Syntax.Has term) {
@@ -140,13 +146,17 @@ final class TermChecker {
     if (value == null || !mayBeAbsent(value)) {
       return value == null ? null : new Expr.BoolLiteral(true);
     }
-    return new Expr.FieldRef(EventSchema.Field.presenceOf(term.name().text()).name(), FieldType.BOOL);
+    return new Expr.FieldRef(
+        EventSchema.Field.presenceOf(term.name().text()).name(), FieldType.BOOL);
   }
 
   private @Nullable Expr abs(Syntax.Abs term) {
     Expr operand = check(term.operand());
     if (operand != null && !isNumber(operand.type())) {
-      return error(term, "'abs' takes a number, not " + operand.type().keyword(), "give it an int or a decimal");
+      return error(
+          term,
+          "'abs' takes a number, not " + operand.type().keyword(),
+          "give it an int or a decimal");
     }
     return operand == null ? null : new Expr.Abs(operand, operand.type(), false);
   }
@@ -159,21 +169,30 @@ final class TermChecker {
     for (Syntax.Constant option : term.options()) {
       FieldType type = option.value().type();
       if (!takes(operand.type(), type) && !takes(type, operand.type())) {
-        return error(option, "'in' cannot take " + operand.type().keyword() + " and " + type.keyword(), LIKE_WITH_LIKE);
+        return error(
+            option,
+            "'in' cannot take " + operand.type().keyword() + " and " + type.keyword(),
+            LIKE_WITH_LIKE);
       }
     }
     return new Expr.In(operand, term.options().stream().map(Syntax.Constant::value).toList());
   }
 
   private @Nullable Expr like(Syntax.Like term) {
-    Expr operand = check(term.operand(), FieldType.TEXT, "what 'like' takes", "compare a number with < or >");
+    Expr operand =
+        check(term.operand(), FieldType.TEXT, "what 'like' takes", "compare a number with < or >");
     try {
       var _ = new Wildcards(term.pattern().text());
     } catch (IllegalArgumentException wrong) {
-      errors.add(term.pattern(), String.valueOf(wrong.getMessage()), "write a backslash itself as \\\\\\\\");
+      errors.add(
+          term.pattern(),
+          String.valueOf(wrong.getMessage()),
+          "write a backslash itself as \\\\\\\\");
       return null;
     }
-    return operand == null ? null : new Expr.Like(operand, new Expr.TextLiteral(term.pattern().text()));
+    return operand == null
+        ? null
+        : new Expr.Like(operand, new Expr.TextLiteral(term.pattern().text()));
   }
 
   private @Nullable Expr resolve(Syntax.Name term) {
@@ -283,8 +302,7 @@ final class TermChecker {
         switch (operator) {
           case AND, OR ->
               a == FieldType.BOOL && b == FieldType.BOOL ? null : "make each side a comparison";
-          case EQUAL, NOT_EQUAL ->
-              numbers || takes(a, b) ? null : LIKE_WITH_LIKE;
+          case EQUAL, NOT_EQUAL -> numbers || takes(a, b) ? null : LIKE_WITH_LIKE;
           case ADD, SUBTRACT, MULTIPLY, DIVIDE ->
               numbers ? null : "only int and decimal have arithmetic";
           default -> numbers ? null : "keys, text and bools compare with == and != only";

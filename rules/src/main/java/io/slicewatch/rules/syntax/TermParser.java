@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.stream.Stream;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -13,6 +12,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses expressions, literals, durations and messages. */
@@ -70,7 +70,8 @@ public final class TermParser {
       left = membership(left);
     } else if (level == COMPARISON_LEVEL && tokens.at("not") && atMembership(1)) {
       String word = tokens.peek(1).text();
-      throw tokens.abandon(tokens.peek(), "'not' comes before the whole test", "write not (x " + word + " ...)");
+      throw tokens.abandon(
+          tokens.peek(), "'not' comes before the whole test", "write not (x " + word + " ...)");
     }
     for (Operator found = operatorAt(level); found != null; found = operatorAt(level)) {
       Token sign = operator();
@@ -91,13 +92,15 @@ public final class TermParser {
 
   /** Neither word is reserved, but nothing else can follow a value like this. */
   private boolean atMembership(int ahead) {
-    return tokens.peek(ahead).is("like") || (tokens.peek(ahead).is("in") && !tokens.peek(ahead + 1).is("any"));
+    return tokens.peek(ahead).is("like")
+        || (tokens.peek(ahead).is("in") && !tokens.peek(ahead + 1).is("any"));
   }
 
   private Term membership(Term operand) {
     Token word = operator();
     if (word.is("like")) {
-      return new Syntax.Like(word, operand, tokens.expect(Kind.STRING, "a pattern", "write like \"*word*\""));
+      return new Syntax.Like(
+          word, operand, tokens.expect(Kind.STRING, "a pattern", "write like \"*word*\""));
     }
     String fix = "list numbers or strings, as in: code in (\"R01\", \"R09\")";
     tokens.expect("(", fix);
@@ -162,7 +165,8 @@ public final class TermParser {
     Token name = operator();
     tokens.take();
     boolean isHas = name.is("has");
-    Term call = isHas ? new Syntax.Has(name, tokens.name("a field")) : new Syntax.Abs(name, nested(0));
+    Term call =
+        isHas ? new Syntax.Has(name, tokens.name("a field")) : new Syntax.Abs(name, nested(0));
     tokens.expect(")", isHas ? "'has' takes one name" : "'abs' takes one number");
     return call;
   }

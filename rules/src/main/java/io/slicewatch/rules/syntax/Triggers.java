@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.TreeSet;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the events that one rule names, and works out which parameters each binds. */
@@ -57,7 +57,10 @@ final class Triggers {
           name,
           "unknown event " + name.describe(),
           Spelling.suggest(name.text(), events.keySet(), declare));
-    } else if (event != null && bound.isEmpty() && !parameters.isEmpty() && errors.count() == errorsBefore) {
+    } else if (event != null
+        && bound.isEmpty()
+        && !parameters.isEmpty()
+        && errors.count() == errorsBefore) {
       errors.add(
           name,
           "event " + name.describe() + " has none of the parameters " + parameters,
@@ -122,7 +125,8 @@ final class Triggers {
       if (event.isOptional(event.indexOf(field))) {
         errors.add(
             ref.name(),
-            "field '%s' of event '%s' is optional, so it cannot be a parameter".formatted(field, event.name()),
+            "field '%s' of event '%s' is optional, so it cannot be a parameter"
+                .formatted(field, event.name()),
             "remove 'optional', or check the rule per another key");
       }
     }

@@ -1,8 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import static java.util.Comparator.comparingInt;
 
 import io.slicewatch.rules.EventDeclaration;
@@ -17,6 +14,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +24,9 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Works out how JSON must be read so that every rule version that can get an event finds its
@@ -127,11 +127,16 @@ final class DeclarationHistory {
     Map<String, Set<String>> namesBySpelling =
         before.declared.values().stream()
             .filter(event -> before.listed.contains(event.name()))
-            .collect(Collectors.groupingBy(EventDeclaration::spelling, Collectors.mapping(EventDeclaration::name, Collectors.toSet())));
+            .collect(
+                Collectors.groupingBy(
+                    EventDeclaration::spelling,
+                    Collectors.mapping(EventDeclaration::name, Collectors.toSet())));
     return after.declared.values().stream()
         .filter(event -> after.listed.contains(event.name()))
         .anyMatch(event ->
-            !namesBySpelling.getOrDefault(event.spelling(), Set.of(event.name())).contains(event.name())
+            !namesBySpelling
+                    .getOrDefault(event.spelling(), Set.of(event.name()))
+                    .contains(event.name())
                 || respells(before.declared.getOrDefault(event.name(), event), event));
   }
 
@@ -179,8 +184,12 @@ final class DeclarationHistory {
               .toList();
       if (stretch.listed.contains(event.name()) || !running.isEmpty()) {
         List<EventDeclaration> wantedBy =
-            Stream.concat(Stream.of(event), running.stream().map(EventType::declaration)).map(spelt).distinct().toList();
-        List<Try> tries = tries(event, running).stream().map(type -> new Try(type, wantedBy)).toList();
+            Stream.concat(Stream.of(event), running.stream().map(EventType::declaration))
+                .map(spelt)
+                .distinct()
+                .toList();
+        List<Try> tries =
+            tries(event, running).stream().map(type -> new Try(type, wantedBy)).toList();
         String spelling = tries.getFirst().type.spelling();
         List<Try> others = chosen.read.putIfAbsent(spelling, tries);
         if (others != null && hasCondition(others) && hasCondition(tries)) {
@@ -234,10 +243,13 @@ final class DeclarationHistory {
         .toList();
   }
 
-  /** Lanes take a schema with no fields for an undeclared event's, so this has one that none reads. */
+  /**
+   * Lanes take a schema with no fields for an undeclared event's, so this has one that none reads.
+   */
   private static EventDeclaration withMark(EventDeclaration event) {
     EventSchema schema = EventSchema.of(event.name(), EventSchema.Field.presenceOf("fields"));
-    return new EventDeclaration(schema, event.spelling(), List.of("fields"), Set.of(), Set.of(), null);
+    return new EventDeclaration(
+        schema, event.spelling(), List.of("fields"), Set.of(), Set.of(), null);
   }
 
   private static boolean isOpen(Route route) {
@@ -261,7 +273,6 @@ final class DeclarationHistory {
     return type.declaration().without(type.dispensableFields());
   }
 
-
   /**
    * Adds to an event the fields that only the others have.
    *
@@ -279,7 +290,8 @@ final class DeclarationHistory {
         if (known < 0 && field.isPresence()) {
           // A line that one version can do without the field is taken, as a gap for the others.
           fields.add(field);
-          spellings.add(spellings.get(new EventSchema(event.name(), fields).indexOf(field.declaredName())));
+          spellings.add(
+              spellings.get(new EventSchema(event.name(), fields).indexOf(field.declaredName())));
         } else if (known < 0) {
           fields.add(field);
           spellings.add(other.spelling(i));
@@ -294,7 +306,12 @@ final class DeclarationHistory {
       }
     }
     return new EventDeclaration(
-        new EventSchema(event.name(), fields), event.spelling(), spellings, event.newKeys(), sums, event.condition());
+        new EventSchema(event.name(), fields),
+        event.spelling(),
+        spellings,
+        event.newKeys(),
+        sums,
+        event.condition());
   }
 
   /** Joins the stretches through which a spelling is read alike. */
@@ -304,13 +321,13 @@ final class DeclarationHistory {
     for (int i = stretches.size() - 1; i >= 0; i--) {
       long fromNs = stretches.get(i).fromNs;
       long endNs = i + 1 < stretches.size() ? stretches.get(i + 1).fromNs : Long.MAX_VALUE;
-      Map<String, List<Try>> earlier =
-          i > 0 ? part.apply(choices.get(i - 1)) : Map.of();
+      Map<String, List<Try>> earlier = i > 0 ? part.apply(choices.get(i - 1)) : Map.of();
       part.apply(choices.get(i))
           .forEach((spelling, tries) -> {
             long lastNs = untilNs.computeIfAbsent(spelling, _ -> endNs);
             if (!tries.equals(earlier.get(spelling))) {
-              tries.forEach(each -> readings.add(new TypeReading(each.type, each.wantedBy, fromNs, lastNs)));
+              tries.forEach(
+                  each -> readings.add(new TypeReading(each.type, each.wantedBy, fromNs, lastNs)));
               untilNs.remove(spelling);
             }
           });

@@ -105,7 +105,9 @@ final class PostedEvents implements PostLines {
     return recordLines.size();
   }
 
-  /** The events of types that no rule file declares, or that fail their declarations' conditions. */
+  /**
+   * The events of types that no rule file declares, or that fail their declarations' conditions.
+   */
   int ignored() {
     return ignored;
   }

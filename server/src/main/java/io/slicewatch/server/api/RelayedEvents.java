@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.stream.IntStream;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,7 +151,8 @@ final class RelayedEvents {
     if (type == Events.UNDECLARED) {
       ignore();
       return timeNs;
-    } else if (IntStream.range(event, events.size()).anyMatch(each -> events.length(each) > Protocol.MAX_EVENT_BYTES)) {
+    } else if (IntStream.range(event, events.size())
+        .anyMatch(each -> events.length(each) > Protocol.MAX_EVENT_BYTES)) {
       complain(number, "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
       return unread(decoder, entry);
     }
@@ -202,10 +203,7 @@ final class RelayedEvents {
   private long unread(RecordDecoder reader, RelayBatch.Entry entry) {
     boolean isGuess = reader.lastTimeNs() == Events.ABSENT;
     long timeNs = isGuess ? entry.timeNs() : reader.lastTimeNs();
-    unread.add(
-        reader.lastEventNames(),
-        timeNs,
-        isGuess && log.layout() != null);
+    unread.add(reader.lastEventNames(), timeNs, isGuess && log.layout() != null);
     return timeNs;
   }
 

@@ -1,16 +1,18 @@
 package io.slicewatch.traces.ruletest;
 
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.EventSchema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Which fields a test has to give: those that a rule under test binds or reads, unless optional. */
+/**
+ * Which fields a test has to give: those that a rule under test binds or reads, unless optional.
+ */
 final class Needs {
   private Needs() {}
 
