@@ -55,7 +55,7 @@ class CompileErrorsTest {
           hold { state s { on hold if amount like "1*" } }      | must be text              | < or >
           hold { state s { on hold if note like "a\\\\" } }     | escapes nothing           | backslash
           hold { state s { on hold if abs(note) > 1 } }         | takes a number            | an int
-          hold { expect hold matched by close on note within 1s } | none of the parameters  | hold: key
+          hold { expect hold matched by pay on hold, hold within 1s } | listed twice       | keep one
           hold { state s { on odd } }                           | must be a key             | hold: key
           hold { state s { on hold after 1s -> done } }         | first state has no timer  | state start
           hold { state s { on hold } state s { } }              | defined twice             | rename
