@@ -14,15 +14,14 @@ import org.jspecify.annotations.Nullable;
  * A view of a routed batch: events in order of time, for one range of positions.
  *
  * <p>An event crosses the network about four times in this form, so all but its fields is packed in
- * {@link Column}s, at about 10 bytes an event. An inbox picks what is due without parsing or
+ * {@link Column}s, at about 12 bytes an event. An inbox picks what is due without parsing or
  * copying anything, and an engine reads the fields where they arrived. Whatever carries or stores a
  * batch adds the checksum.
  *
  * <pre>
- * header    version (1), and as varints the number of events, the sizes of notices and names, and
- *           the widest early and late bounds
- * columns   times, types, flags, sources, sequence numbers, the rows' lengths, and
- *           {@link PackedBounds}, early and late
+ * header    version (1), the bits of a type (1), and as varints the number of events, the sizes of
+ *           notices and names, and the widest early and late bounds
+ * columns   times, sequence numbers, and the senders and kinds of {@link EventHead}
  * rows      [early and late bound (4 each)], [tag (16)], [original time (8)], [trace ID (16)], fields
  * notices   each a varint length and an encoded {@link GapNotice}
  * names     see {@link SourceNames}
@@ -44,7 +43,7 @@ final class Batch {
   static final int INHERITED = 32;
 
   static final int FLAG_BITS = 6;
-  static final int COLUMNS = 8;
+  static final int COLUMNS = 4;
   private static final int LINE_BYTES = 64;
 
   final byte[] bytes;
@@ -56,13 +55,10 @@ final class Batch {
   private final int noticeBytes;
   private final int nameBytes;
   private final Column timesNs;
-  private final Column types;
-  private final Column flags;
-  private final Column sources;
   private final Column sequences;
-  private final Column lengths;
-  private final Column early;
-  private final Column late;
+  private final Column senders;
+  private final Column kinds;
+  private final int typeBits;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
   private @Nullable Tally tally;
@@ -87,20 +83,17 @@ final class Batch {
     }
     this.bytes = bytes;
     this.refs = refs;
+    this.typeBits = header.readByte();
     this.count = header.readCount();
     this.noticeBytes = header.readCount();
     this.nameBytes = header.readCount();
     this.mostEarlyNs = header.readCount();
     this.mostLateNs = header.readCount();
     this.timesNs = new Column(bytes, header.position());
-    this.types = new Column(bytes, timesNs.end(count));
-    this.flags = new Column(bytes, types.end(count));
-    this.sources = new Column(bytes, flags.end(count));
-    this.sequences = new Column(bytes, sources.end(count));
-    this.lengths = new Column(bytes, sequences.end(count));
-    this.early = new Column(bytes, lengths.end(count));
-    this.late = new Column(bytes, early.end(count));
-    this.rowsAt = late.end(count);
+    this.sequences = new Column(bytes, timesNs.end(count));
+    this.senders = new Column(bytes, sequences.end(count));
+    this.kinds = new Column(bytes, senders.end(count));
+    this.rowsAt = kinds.end(count);
     this.lastEndAt = rowsAt;
     this.minNs = count == 0 ? Long.MAX_VALUE : timesNs.get(0);
     this.maxNs = count == 0 ? Long.MIN_VALUE : timesNs.get(count - 1);
@@ -111,36 +104,44 @@ final class Batch {
   }
 
   int type(int event) {
-    return (int) types.get(event);
+    return EventHead.type(kinds.get(event), typeBits);
+  }
+
+  private int flags(int event) {
+    return EventHead.flags(kinds.get(event));
+  }
+
+  private int length(int event) {
+    return EventHead.length(kinds.get(event), typeBits);
   }
 
   long sequence(int event) {
     return sequences.get(event);
   }
 
-  long packedEarly(int event) {
-    return early.get(event);
+  int packedEarly(int event) {
+    return EventHead.packedEarly(senders.get(event));
   }
 
-  long packedLate(int event) {
-    return late.get(event);
+  int packedLate(int event) {
+    return EventHead.packedLate(senders.get(event));
   }
 
   int earlyNsAtMost(int event) {
-    return hasOddBounds(event) ? mostEarlyNs : PackedBounds.unpack((int) early.get(event));
+    return hasOddBounds(event) ? mostEarlyNs : PackedBounds.unpack(packedEarly(event));
   }
 
   int lateNsAtMost(int event) {
-    return hasOddBounds(event) ? mostLateNs : PackedBounds.unpack((int) late.get(event));
+    return hasOddBounds(event) ? mostLateNs : PackedBounds.unpack(packedLate(event));
   }
 
   private boolean hasOddBounds(int event) {
-    return (flags.get(event) & ODD_BOUNDS) != 0;
+    return (flags(event) & ODD_BOUNDS) != 0;
   }
 
   boolean hasLateEvents() {
     for (; lateSearched < count; lateSearched++) {
-      if ((flags.get(lateSearched) & EventBlock.LATE) != 0) {
+      if ((flags(lateSearched) & EventBlock.LATE) != 0) {
         return true;
       }
     }
@@ -194,19 +195,15 @@ final class Batch {
     int events = to - from;
     int at = into.reserve(bytes, events);
     timesNs.read(from, events, into.timesNs, at);
-    types.read(from, events, into.types, at);
-    flags.read(from, events, into.flags, at);
-    sources.read(from, events, into.sources, at);
     sequences.read(from, events, into.sequences, at);
-    lengths.read(from, events, into.rows, at);
-    early.read(from, events, into.early, at);
-    late.read(from, events, into.late, at);
+    senders.read(from, events, into.senders, at);
+    kinds.read(from, events, into.kinds, at);
     if (refs != null) {
-      refs.translate(into.sources, at, at + events, passing);
+      refs.translate(into.senders, at, at + events, passing);
     }
     int start = rowStart(from);
     lastEnd = to;
-    lastEndAt = into.place(at, events, start);
+    lastEndAt = into.place(at, events, start, typeBits);
     int sum = 0;
     for (int line = start; line < lastEndAt; line += LINE_BYTES) {
       sum += bytes[line];
@@ -218,7 +215,7 @@ final class Batch {
     boolean isNearer = event >= lastEnd / 2;
     int at = isNearer ? lastEndAt : rowsAt;
     for (int i = isNearer ? lastEnd : 0; i != event; ) {
-      at += (int) (i < event ? lengths.get(i++) : -lengths.get(--i));
+      at += i < event ? length(i++) : -length(--i);
     }
     return at;
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
@@ -8,17 +7,13 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.KeyPlan.KeyField;
 import io.slicewatch.engine.order.KeyPlan.KeyPlaces;
 import io.slicewatch.engine.order.KeyPlan.Way;
 import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +43,7 @@ public final class BatchMatcher {
 
   private final PositionRange range;
   private final Sources sources;
-  private final Hasher64 hasher;
+  private final KeyHasher hasher;
   private final Unpacked events = new Unpacked();
 
   /** The top halves of the range's first position, and of its last less that. */
@@ -62,12 +57,6 @@ public final class BatchMatcher {
   private Program program;
   private @Nullable KeyPlan[] planByType;
 
-  /** By {@linkplain KeyPlan place}: a key's hash, and where it starts above where it ends. */
-  private long[] keyHashes = {};
-
-  private long[] keySpans = {};
-  private long[] hashByField = {};
-
   public BatchMatcher(Families families, PositionRange range, Sources sources) {
     this.families = families;
     this.range = range;
@@ -76,7 +65,7 @@ public final class BatchMatcher {
     this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
     this.splitsAKey = (int) range.first() != 0 || (int) range.last() != -1;
     this.program = families.program();
-    this.hasher = program.keyHasher();
+    this.hasher = new KeyHasher(program.keyHasher());
     this.planByType = new KeyPlan[program.types().size()];
   }
 
@@ -97,21 +86,15 @@ public final class BatchMatcher {
     joinedKeys.clear();
     batch.unpack(0, batch.count, events);
     for (int event = 0; event < batch.count; event++) {
-      KeyPlan plan = planByType[(int) events.types[event]];
-      matchEvent(plan != null ? plan : addPlan((int) events.types[event]), batch.bytes, event);
+      KeyPlan plan = planByType[events.type(event)];
+      matchEvent(plan != null ? plan : addPlan(events.type(event)), batch.bytes, event);
     }
     events.clear();
     return new BatchMatches(batch, this);
   }
 
   private KeyPlan addPlan(int type) {
-    FieldType[] fields = program.type(type).fieldTypes();
-    if (keyHashes.length <= fields.length) {
-      keyHashes = new long[fields.length + 1];
-      keySpans = new long[fields.length + 1];
-      hashByField = new long[fields.length];
-    }
-    KeyPlan plan = new KeyPlan(fields, families.entrances(type));
+    KeyPlan plan = new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher);
     planByType[type] = plan;
     return plan;
   }
@@ -120,19 +103,12 @@ public final class BatchMatcher {
     if (count + plan.ways > hashes.length) {
       grow(2 * (count + plan.ways));
     }
-    int flags = (int) events.flags[event];
+    int flags = events.flags(event);
     int fieldsAt = events.rowStart(event) + EventRow.fieldsOffset(flags);
-    long[] keyHashes = this.keyHashes;
-    int at = fieldsAt;
-    for (KeyField field = plan.firstField; field != null; field = field.next()) {
-      at = field.before() == null ? at : skip(field.before(), bytes, at, flags);
-      int length = Keys.length(bytes, at);
-      keyHashes[field.place()] = hasher.hashBytesToLong(bytes, at, length);
-      keySpans[field.place()] = (long) at << Integer.SIZE | (at + length);
-      at += length;
-    }
+    hasher.hash(plan.firstField, bytes, fieldsAt, (flags & NOT_ACCEPTED) != 0);
+    long[] keyHashes = hasher.hashes;
     long timeNs = events.timesNs[event];
-    int source = (int) events.sources[event];
+    int source = events.source(event);
     int grade = grade(event, flags);
     for (Way way = plan.firstWay; way != null; ) {
       long top = way.leading == 0 ? 0 : (keyHashes[way.leading] >>> Integer.SIZE) - firstTop;
@@ -159,19 +135,10 @@ public final class BatchMatcher {
     }
   }
 
-  /** An event that was not accepted has only its keys. */
-  private static int skip(FieldType[] fields, byte[] bytes, int offset, int flags) {
-    int at = offset;
-    for (FieldType type : fields) {
-      at +=
-          type == FieldType.KEY || (flags & NOT_ACCEPTED) == 0 ? Values.length(type, bytes, at) : 0;
-    }
-    return at;
-  }
-
   private int grade(int event, int flags) {
+    long sender = events.senders[event];
     return (flags & Batch.ODD_BOUNDS) == 0
-        ? GRADE_BY_PACKED_BOUND[Math.max((int) events.early[event], (int) events.late[event])]
+        ? GRADE_BY_PACKED_BOUND[Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender))]
         : ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
   }
 
@@ -182,18 +149,15 @@ public final class BatchMatcher {
   /** Returns 0, {@link #OUTSIDE} or {@link BatchMatches#ELSEWHERE}. */
   private int placeExactly(Way way, int event) {
     Route route = way.entrance.anyRoute();
-    for (int field : route.leadingFields()) {
-      hashByField[field] = keyHashes[field + 1];
-    }
-    long first = route.firstPosition(hashByField, 0);
+    long first = hasher.firstPosition(route, 0);
     if (!range.overlaps(first, route.lastOfBinding(first))) {
       return OUTSIDE;
     } else if (!route.isReader()) {
       return 0;
     }
-    long incarnation = sources.incarnation((int) events.sources[event]);
+    long incarnation = sources.incarnation(events.source(event));
     long eventHash = Positions.eventHash(incarnation, events.sequences[event]);
-    return range.contains(route.firstPosition(hashByField, eventHash)) ? 0 : BatchMatches.ELSEWHERE;
+    return range.contains(hasher.firstPosition(route, eventHash)) ? 0 : BatchMatches.ELSEWHERE;
   }
 
   private static long hash(KeyPlaces keys, long[] keyHashes) {
@@ -215,16 +179,16 @@ public final class BatchMatcher {
     if (way.start == 0) {
       return join(way.keys, bytes);
     }
-    int start = (int) (keySpans[way.start] >>> Integer.SIZE);
-    int length = (int) keySpans[way.keys.last()] - start;
+    int start = (int) (hasher.spans[way.start] >>> Integer.SIZE);
+    int length = (int) hasher.spans[way.keys.last()] - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT);
   }
 
   private long join(KeyPlaces keys, byte[] bytes) {
     int start = joinedKeys.size();
     for (int place : keys.all()) {
-      int at = (int) (keySpans[place] >>> Integer.SIZE);
-      joinedKeys.writeRaw(bytes, at, (int) keySpans[place] - at);
+      int at = (int) (hasher.spans[place] >>> Integer.SIZE);
+      joinedKeys.writeRaw(bytes, at, (int) hasher.spans[place] - at);
     }
     int length = joinedKeys.size() - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT | BatchMatches.JOINED);

@@ -64,7 +64,7 @@ final class Column {
 
   /** Collects the numbers of a column. */
   static final class Writer {
-    private long[] values = new long[64];
+    long[] values = new long[64];
     private int count;
     private long least;
     private int bits;

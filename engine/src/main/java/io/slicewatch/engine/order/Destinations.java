@@ -1,18 +1,18 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.order.KeyHasher.KeyField;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the events of one type go. Routes that compute the same positions are kept once, and each
@@ -36,62 +36,46 @@ final class Destinations {
   /** What a route makes of arbitrary hashes, which tells its arithmetic from any other's. */
   private record Signature(Route.Kind kind, String fields, long first, long last) {}
 
-  /** The destinations that share a leading field, or with -1 those that lead nowhere. */
-  record Lead(int field, Destination[] destinations) {}
+  /**
+   * The destinations that share a leading key, or with place 0 those that lead nowhere.
+   *
+   * @param place see {@link KeyHasher}
+   * @param openFromNs from this time on, some destination takes every event
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Lead(int place, long openFromNs, Destination[] destinations, @Nullable Lead next) {}
 
-  final Lead[] leads;
-  final long[] hashByField;
-  private final Program program;
-  private final FieldType[] fieldTypes;
+  final @Nullable KeyField firstField;
+  final @Nullable Lead firstLead;
 
-  /** Whether each field is hashed, up to the last that is. */
-  private final boolean[] hashed;
-
-  Destinations(Program program, EventType type) {
-    this.program = program;
-    this.fieldTypes = type.fieldTypes();
-    this.hashByField = new SplittableRandom(0).longs(fieldTypes.length).toArray();
+  Destinations(EventType type, KeyHasher hasher) {
+    long[] anyHashes = new SplittableRandom(0).longs(type.fieldTypes().length).toArray();
     Map<Signature, Destination> distinct = new LinkedHashMap<>();
-    boolean[] wanted = new boolean[fieldTypes.length];
-    int end = 0;
+    BitSet hashed = new BitSet();
     for (Route route : type.routes()) {
-      long first = route.firstPosition(hashByField, -1L);
+      long first = route.firstPosition(anyHashes, -1L);
       String fields = Arrays.toString(route.leadingFields());
       distinct.merge(
           new Signature(route.kind(), fields, first, route.lastPosition(first)),
           Destination.of(route),
           Destination::union);
-      for (int field : route.leadingFields()) {
-        wanted[field] = true;
-        end = Math.max(end, field + 1);
-      }
+      Arrays.stream(route.leadingFields()).forEach(hashed::set);
     }
-    Map<Integer, List<Destination>> byLead = new TreeMap<>();
-    for (Destination destination : distinct.values()) {
-      int[] fields = destination.route.leadingFields();
-      byLead
-          .computeIfAbsent(fields.length == 0 ? -1 : fields[0], _ -> new ArrayList<>())
-          .add(destination);
+    Map<Integer, List<Destination>> byPlace = new TreeMap<>();
+    for (Destination each : distinct.values()) {
+      byPlace.computeIfAbsent(KeyHasher.leadingPlace(each.route), _ -> new ArrayList<>()).add(each);
     }
-    this.leads =
-        byLead.entrySet().stream()
-            .map(lead -> new Lead(lead.getKey(), lead.getValue().toArray(Destination[]::new)))
-            .toArray(Lead[]::new);
-    this.hashed = Arrays.copyOf(wanted, end);
-  }
-
-  /** Fills {@link #hashByField} from an event's fields. */
-  void hashKeys(byte[] bytes, int offset, boolean keysOnly) {
-    int at = offset;
-    for (int field = 0; field < hashed.length; field++) {
-      if (keysOnly && fieldTypes[field] != FieldType.KEY) {
-        continue;
-      }
-      int length = Values.length(fieldTypes[field], bytes, at);
-      if (hashed[field]) {
-        hashByField[field] = program.hashKey(bytes, at, length);
-      }
-      at += length;
+    Lead lead = null;
+    for (Map.Entry<Integer, List<Destination>> each : byPlace.entrySet()) {
+      long openFromNs =
+          each.getValue().stream()
+              .filter(destination -> destination.untilNs == Long.MAX_VALUE)
+              .mapToLong(Destination::fromNs)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      lead = new Lead(each.getKey(), openFromNs, each.getValue().toArray(Destination[]::new), lead);
     }
+    this.firstField = hasher.prepare(type.fieldTypes(), hashed);
+    this.firstLead = lead;
   }
 }

@@ -35,16 +35,16 @@ final class EventRow {
   }
 
   /** Returns the early bound, given what its column has. */
-  static int earlyNs(byte[] bytes, int row, int flags, long packed) {
+  static int earlyNs(byte[] bytes, int row, int flags, int packed) {
     return (flags & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) packed)
+        ? PackedBounds.unpack(packed)
         : (int) (longAt(bytes, row) >>> 32);
   }
 
   /** Returns the late bound, given what its column has. */
-  static int lateNs(byte[] bytes, int row, int flags, long packed) {
+  static int lateNs(byte[] bytes, int row, int flags, int packed) {
     return (flags & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) packed)
+        ? PackedBounds.unpack(packed)
         : (int) longAt(bytes, row);
   }
 

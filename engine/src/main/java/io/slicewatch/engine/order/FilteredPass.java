@@ -68,7 +68,7 @@ final class FilteredPass implements Pass {
       if (batch.hasLateEvents()) {
         int from = window.events.size();
         window.pick(batch, extent.cutNs(), extent.stopNs());
-        window.events.keep(from, event -> (window.events.flags[event] & EventBlock.LATE) != 0);
+        window.events.keep(from, event -> (window.events.flags(event) & EventBlock.LATE) != 0);
       }
     }
     passes.fillAround(rules, extent.afterNs());

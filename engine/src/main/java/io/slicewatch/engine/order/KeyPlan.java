@@ -1,26 +1,20 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.order.KeyHasher.KeyField;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which fields of one event type a {@link BatchMatcher} hashes, and what each entrance makes of
- * them. Both are linked lists, since the compiler's loops over arrays cost more than the two or
- * three turns that these take.
- *
- * <p>Field f has <em>place</em> f + 1 in the matcher's arrays. Place 0 has a hash of 0, which
- * combines with any other to give that one.
+ * them. Keys are named by their {@linkplain KeyHasher places}.
  */
 final class KeyPlan {
-  /** A field that some entrance binds, and the fields between the last such field and it. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record KeyField(int place, FieldType @Nullable [] before, @Nullable KeyField next) {}
-
   /** The places of some keys. Up to two are also spelled out, with place 0 for each that is not. */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyPlaces(int[] all, boolean areFew, int former, int last) {
@@ -69,14 +63,9 @@ final class KeyPlan {
       int[] all = keys.all;
       boolean areAdjacent = IntStream.range(0, all.length).allMatch(i -> all[i] == all[0] + i);
       this.start = areAdjacent && all.length > 0 ? all[0] : 0;
-      this.leading = leading(entrance);
+      this.leading = KeyHasher.leadingPlace(route);
       this.next = next;
       this.nextLeading = next != null && next.leading == leading ? next.nextLeading : next;
-    }
-
-    private static int leading(Entrance entrance) {
-      int[] fields = entrance.anyRoute().leadingFields();
-      return fields.length == 0 ? 0 : fields[0] + 1;
     }
   }
 
@@ -84,27 +73,16 @@ final class KeyPlan {
   final @Nullable Way firstWay;
   final int ways;
 
-  KeyPlan(FieldType[] types, Entrance[] entrances) {
+  KeyPlan(FieldType[] types, Entrance[] entrances, KeyHasher hasher) {
     Entrance[] sorted = entrances.clone();
-    Arrays.sort(sorted, Comparator.comparingInt(Way::leading));
-    boolean[] isBound = new boolean[types.length + 1];
+    Arrays.sort(sorted, Comparator.comparingInt(each -> KeyHasher.leadingPlace(each.anyRoute())));
+    BitSet bound = new BitSet();
     Way way = null;
     for (int i = sorted.length - 1; i >= 0; i--) {
       way = new Way(sorted[i], way);
-      Arrays.stream(way.keys.all).forEach(place -> isBound[place] = true);
+      Arrays.stream(way.keys.all).forEach(place -> bound.set(place - 1));
     }
-    KeyField field = null;
-    for (int place = types.length; place > 0; place--) {
-      if (isBound[place]) {
-        int from = place - 1;
-        while (from > 0 && !isBound[from]) {
-          from--;
-        }
-        FieldType[] before = Arrays.copyOfRange(types, from, place - 1);
-        field = new KeyField(place, before.length == 0 ? null : before, field);
-      }
-    }
-    this.firstField = field;
+    this.firstField = hasher.prepare(types, bound);
     this.firstWay = way;
     this.ways = sorted.length;
   }

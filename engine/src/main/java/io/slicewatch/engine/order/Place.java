@@ -6,7 +6,7 @@ import java.util.Comparator;
 /** Where an event is in the trace's order. */
 record Place(long timeNs, int source, long sequence) {
   static Place of(Unpacked events, int event) {
-    return new Place(events.timesNs[event], (int) events.sources[event], events.sequences[event]);
+    return new Place(events.timesNs[event], events.source(event), events.sequences[event]);
   }
 
   static Comparator<Place> order(Sources sources) {

@@ -10,6 +10,8 @@ import java.util.TreeSet;
  * space is cut into pieces at every end of a range, and each piece lists the ranges over it.
  */
 final class RangeIndex {
+  static final int SEVERAL_OR_NONE = -1;
+
   /** Where each piece starts, with the top bit flipped so that signed order is position order. */
   private final long[] starts;
 
@@ -17,6 +19,9 @@ final class RangeIndex {
 
   /** For each value of a position's top bits, the first piece that it can be in. */
   private final int[] firstPiece;
+
+  /** For each such value, the one range that has those positions, or {@link #SEVERAL_OR_NONE}. */
+  private final short[] onlyRange;
 
   private final int shift;
 
@@ -38,13 +43,25 @@ final class RangeIndex {
         rangesByPiece[piece] = longer;
       }
     }
-    int topBits = Math.min(16, 5 + Integer.SIZE - Integer.numberOfLeadingZeros(starts.length));
+    int topBits = Math.min(16, 7 + Integer.SIZE - Integer.numberOfLeadingZeros(starts.length));
     shift = Long.SIZE - topBits;
     firstPiece = new int[(1 << topBits) + 1];
     for (int top = 0; top < 1 << topBits; top++) {
       firstPiece[top] = search((long) top << shift, 0, starts.length - 1);
     }
     firstPiece[1 << topBits] = starts.length - 1;
+    onlyRange = new short[1 << topBits];
+    for (int top = 0; top < onlyRange.length; top++) {
+      int[] over = rangesByPiece[firstPiece[top]];
+      boolean isOnePiece = pieceOf((long) top << shift | -1L >>> topBits) == firstPiece[top];
+      boolean isOne = isOnePiece && over.length == 1 && over[0] <= Short.MAX_VALUE;
+      onlyRange[top] = (short) (isOne ? over[0] : SEVERAL_OR_NONE);
+    }
+  }
+
+  /** The one range of all positions with the same top half as this one, if that is quickly seen. */
+  int onlyRangeAround(long position) {
+    return onlyRange[(int) (position >>> shift)];
   }
 
   int pieceOf(long position) {

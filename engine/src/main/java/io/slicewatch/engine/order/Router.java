@@ -46,7 +46,8 @@ public final class Router {
   private final RangeIndex index;
   private final Selection[] selections;
   private final @Nullable Destinations[] destinationsByType;
-  private final BatchWriter writer = new BatchWriter();
+  private final KeyHasher hasher;
+  private final BatchWriter writer;
   private final ByteWriter notices = new ByteWriter(0);
   private final ByteWriter newNames = new ByteWriter(0);
   private final BitSet passing = new BitSet();
@@ -54,6 +55,8 @@ public final class Router {
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
     this.names = names;
+    this.hasher = new KeyHasher(program.keyHasher());
+    this.writer = new BatchWriter(program.types().size());
     this.index = new RangeIndex(ranges);
     this.selections = new Selection[ranges.size()];
     Arrays.setAll(selections, range -> new Selection());
@@ -109,38 +112,52 @@ public final class Router {
       int length,
       int traceOffset) {
     Destinations destinations = destinationsByType[type];
-    if (destinations == null) {
-      destinations = new Destinations(program, program.type(type));
-      destinationsByType[type] = destinations;
-    }
-    destinations.hashKeys(bytes, offset, flags != 0);
-    int event = writer.count();
-    long earliestNs = (flags & EventBlock.LATE) == 0 ? timeNs : Route.earliestNs(originalNs);
-    // Such a reader is judged in one place, but bears on the races of its key's other events.
-    boolean bearsOnRaces = writer.hasOwnTag() || (flags & EventBlock.LATE) != 0;
+    destinations = destinations != null ? destinations : addDestinations(type);
+    hasher.hash(destinations.firstField, bytes, offset, flags != 0);
     boolean wanted = false;
-    for (Lead lead : destinations.leads) {
-      // Nearly always, all the positions of the leading key are in one piece.
-      int piece = lead.field() < 0 ? -1 : index.pieceAround(destinations.hashByField[lead.field()]);
-      for (Destination destination : lead.destinations()) {
-        if (timeNs < destination.fromNs() || earliestNs >= destination.untilNs()) {
-          continue;
-        }
-        if (piece >= 0) {
-          wanted |= select(event, piece);
-          break;
-        }
-        Route route = destination.route();
-        boolean isSpread = route.isReader() && !bearsOnRaces;
-        long eventHash = isSpread ? Positions.eventHash(names.incarnation(source), sequence) : 0;
-        long first = route.firstPosition(destinations.hashByField, eventHash);
-        wanted |= select(event, first, isSpread ? first : route.lastOfBinding(first));
+    for (Lead lead = destinations.firstLead; lead != null; lead = lead.next()) {
+      int range = index.onlyRangeAround(hasher.hashes[lead.place()]);
+      if (range != RangeIndex.SEVERAL_OR_NONE && lead.place() != 0 && timeNs >= lead.openFromNs()) {
+        selections[range].add(writer.count());
+        wanted = true;
+      } else {
+        wanted |= selectEach(lead, flags, timeNs, originalNs, source, sequence);
       }
     }
     if (wanted) {
       writer.add(
           type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
     }
+  }
+
+  private Destinations addDestinations(int type) {
+    Destinations added = new Destinations(program.type(type), hasher);
+    destinationsByType[type] = added;
+    return added;
+  }
+
+  /** Adds the event at hand to the ranges of a lead's destinations, and tells if there are any. */
+  private boolean selectEach(
+      Lead lead, int flags, long timeNs, long originalNs, int source, long sequence) {
+    int event = writer.count();
+    long earliestNs = (flags & EventBlock.LATE) == 0 ? timeNs : Route.earliestNs(originalNs);
+    // Such a reader is judged in one place, but bears on the races of its key's other events.
+    boolean bearsOnRaces = writer.hasOwnTag() || (flags & EventBlock.LATE) != 0;
+    int piece = lead.place() == 0 ? -1 : index.pieceAround(hasher.hashes[lead.place()]);
+    boolean wanted = false;
+    for (Destination destination : lead.destinations()) {
+      if (timeNs < destination.fromNs() || earliestNs >= destination.untilNs()) {
+        continue;
+      } else if (piece >= 0) {
+        return select(event, piece);
+      }
+      Route route = destination.route();
+      boolean isSpread = route.isReader() && !bearsOnRaces;
+      long eventHash = isSpread ? Positions.eventHash(names.incarnation(source), sequence) : 0;
+      long first = hasher.firstPosition(route, eventHash);
+      wanted |= select(event, first, isSpread ? first : route.lastOfBinding(first));
+    }
+    return wanted;
   }
 
   private boolean select(int event, long first, long last) {
@@ -189,14 +206,15 @@ public final class Router {
     }
     newNames.clear();
     passing.clear();
-    told.forEach(known -> nameSources(selection, known, told));
+    writer.pick(selection.events, selection.size);
+    told.forEach(known -> nameSources(selection.size, known, told));
     passing.stream().forEach(index -> names.write(SourceNames.FIRST_PASSING + index, newNames));
-    return writer.build(selection.events, selection.size, notices, newNames);
+    return writer.build(notices, newNames);
   }
 
-  private void nameSources(Selection selection, BitSet known, List<BitSet> told) {
-    for (int i = 0; i < selection.size; i++) {
-      int source = writer.source(selection.events[i]);
+  private void nameSources(int events, BitSet known, List<BitSet> told) {
+    for (int i = 0; i < events; i++) {
+      int source = writer.pickedSource(i);
       if (source >= SourceNames.FIRST_PASSING) {
         passing.set(source - SourceNames.FIRST_PASSING);
       } else if (!known.get(source)) {

@@ -51,20 +51,21 @@ final class SourceRefs {
     NUMBER.setRelease(known, ref, source + 1);
   }
 
-  /** Replaces some of the input's numbers by this process's. */
-  void translate(long[] sources, int from, int to, long[] passing) {
+  /** Replaces the input's numbers by this process's, in some {@linkplain EventHead senders}. */
+  void translate(long[] senders, int from, int to, long[] passing) {
     int[] known = numbers;
     for (int i = from; i < to; i++) {
-      if (sources[i] >= SourceNames.FIRST_PASSING) {
-        int at = Arrays.binarySearch(passing, sources[i] << 32);
-        sources[i] = (int) passing[at < 0 ? ~at : at];
-        continue;
+      int ref = EventHead.source(senders[i]);
+      int source = ref < SourceNames.FIRST_PASSING ? known[ref] - 1 : numberOf(ref, passing);
+      if (source < 0) {
+        throw new IllegalStateException("a batch uses source " + ref + ", which is unnamed");
       }
-      int number = known[(int) sources[i]];
-      if (number == 0) {
-        throw new IllegalStateException("a batch uses source " + sources[i] + ", which is unnamed");
-      }
-      sources[i] = number - 1L;
+      senders[i] = EventHead.withSource(senders[i], source);
     }
+  }
+
+  private static int numberOf(int ref, long[] passing) {
+    int at = Arrays.binarySearch(passing, (long) ref << 32);
+    return (int) passing[at < 0 ? ~at : at];
   }
 }

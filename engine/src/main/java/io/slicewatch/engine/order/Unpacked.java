@@ -13,15 +13,12 @@ final class Unpacked {
   private static final byte[] NOTHING = {};
 
   long[] timesNs = new long[64];
-  long[] types = new long[64];
-  long[] flags = new long[64];
-  long[] sources = new long[64];
   long[] sequences = new long[64];
 
-  /** As {@link PackedBounds}. */
-  long[] early = new long[64];
+  /** See {@link EventHead}. A kind here has no length. */
+  long[] senders = new long[64];
 
-  long[] late = new long[64];
+  long[] kinds = new long[64];
 
   /** Where a row starts in its batch, above its length. */
   long[] rows = new long[64];
@@ -50,19 +47,16 @@ final class Unpacked {
 
   private void grow(int capacity) {
     timesNs = Arrays.copyOf(timesNs, capacity);
-    types = Arrays.copyOf(types, capacity);
-    flags = Arrays.copyOf(flags, capacity);
-    sources = Arrays.copyOf(sources, capacity);
     sequences = Arrays.copyOf(sequences, capacity);
+    senders = Arrays.copyOf(senders, capacity);
+    kinds = Arrays.copyOf(kinds, capacity);
     rows = Arrays.copyOf(rows, capacity);
-    early = Arrays.copyOf(early, capacity);
-    late = Arrays.copyOf(late, capacity);
     batchByEvent = Arrays.copyOf(batchByEvent, capacity);
   }
 
   /** Drops those of the events from one on that a test does not want. */
   void keep(int from, IntPredicate isWanted) {
-    long[][] columns = {timesNs, types, flags, sources, sequences, early, late, rows};
+    long[][] columns = {timesNs, sequences, senders, kinds, rows};
     int kept = from;
     for (int event = from; event < size; event++) {
       if (isWanted.test(event)) {
@@ -75,11 +69,12 @@ final class Unpacked {
     size = kept;
   }
 
-  /** Adds their starts to the lengths of rows that follow each other, and returns their end. */
-  int place(int from, int events, int start) {
+  /** Takes the lengths out of the kinds of rows that follow each other, and returns their end. */
+  int place(int from, int events, int start, int typeBits) {
     long at = start;
     for (int event = from; event < from + events; event++) {
-      long length = rows[event];
+      int length = EventHead.length(kinds[event], typeBits);
+      kinds[event] -= EventHead.kind(length, 0, typeBits, 0);
       rows[event] = at << 32 | length;
       at += length;
     }
@@ -102,22 +97,36 @@ final class Unpacked {
     return (int) (rows[event] >>> 32);
   }
 
+  int type(int event) {
+    return (int) (kinds[event] >>> Batch.FLAG_BITS);
+  }
+
+  int flags(int event) {
+    return EventHead.flags(kinds[event]);
+  }
+
+  int source(int event) {
+    return EventHead.source(senders[event]);
+  }
+
   int earlyNs(int event) {
-    return EventRow.earlyNs(bytes(event), rowStart(event), (int) flags[event], early[event]);
+    int packed = EventHead.packedEarly(senders[event]);
+    return EventRow.earlyNs(bytes(event), rowStart(event), flags(event), packed);
   }
 
   int lateNs(int event) {
-    return EventRow.lateNs(bytes(event), rowStart(event), (int) flags[event], late[event]);
+    int packed = EventHead.packedLate(senders[event]);
+    return EventRow.lateNs(bytes(event), rowStart(event), flags(event), packed);
   }
 
   /** Appends a view of one event to a block. */
   void addTo(EventBlock block, int event) {
     int row = rowStart(event);
-    int flagged = (int) flags[event];
+    int flagged = flags(event);
     block.add(
-        (int) types[event],
+        type(event),
         timesNs[event],
-        (int) sources[event],
+        source(event),
         sequences[event],
         bytes(event),
         row + EventRow.fieldsOffset(flagged));

@@ -28,7 +28,7 @@ final class Window {
     int from = events.size();
     pick(batch, afterNs, untilNs);
     if (types != null) {
-      events.keep(from, event -> types.get((int) events.types[event]));
+      events.keep(from, event -> types.get(events.type(event)));
     }
   }
 
@@ -44,7 +44,7 @@ final class Window {
     for (int event = 0; event < events.size(); event++) {
       indexes[kept] = event;
       kept +=
-          afterNsByType == null || timesNs[event] > afterNsByType[(int) events.types[event]]
+          afterNsByType == null || timesNs[event] > afterNsByType[events.type(event)]
               ? 1
               : 0;
     }
@@ -90,7 +90,7 @@ final class Window {
   }
 
   private int compareTie(int event, int other) {
-    int bySource = sources.compare((int) events.sources[event], (int) events.sources[other]);
+    int bySource = sources.compare(events.source(event), events.source(other));
     return bySource != 0
         ? bySource
         : Long.compare(events.sequences[event], events.sequences[other]);

@@ -156,8 +156,8 @@ class RouterTest {
     Unpacked events = new Unpacked();
     batches.forEach(batch -> batch.unpack(0, 1, events));
 
-    assertThat(sources.name((int) events.sources[0])).isEqualTo("first");
-    assertThat(sources.name((int) events.sources[1])).isEqualTo("second");
+    assertThat(sources.name(events.source(0))).isEqualTo("first");
+    assertThat(sources.name(events.source(1))).isEqualTo("second");
   }
 
   private static boolean namesASource(byte @Nullable [] batch) {
