@@ -66,7 +66,8 @@ final class Backlog {
   /** Writes a sorted window as a new run. */
   void add(Window sorted) {
     List<Page> run = new ArrayList<>();
-    int lastType = IntStream.range(0, sorted.events.size()).map(sorted.events::type).max().orElse(0);
+    int lastType =
+        IntStream.range(0, sorted.events.size()).map(sorted.events::type).max().orElse(0);
     BatchWriter writer = new BatchWriter(lastType + 1);
     int pageEvents = Math.max(LEAST_PAGE_EVENTS, sorted.size() / PAGES_PER_RUN);
     for (int rank = 0, end = pageEvents; rank < sorted.size(); rank++) {

@@ -138,7 +138,8 @@ public final class BatchMatcher {
   private int grade(int event, int flags) {
     long sender = events.senders[event];
     return (flags & Batch.ODD_BOUNDS) == 0
-        ? GRADE_BY_PACKED_BOUND[Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender))]
+        ? GRADE_BY_PACKED_BOUND[
+            Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender))]
         : ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
   }
 

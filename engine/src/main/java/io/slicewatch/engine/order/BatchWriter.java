@@ -134,7 +134,12 @@ final class BatchWriter {
     rows.writeRaw(from.bytes(event), from.rowStart(event), (int) from.rows[event]);
     long timeNs = from.timesNs[event];
     endRow(
-        start, timeNs, from.type(event), from.flags(event), from.senders[event], from.sequences[event]);
+        start,
+        timeNs,
+        from.type(event),
+        from.flags(event),
+        from.senders[event],
+        from.sequences[event]);
   }
 
   private void endRow(int start, long timeNs, int type, int flags, long sender, long sequence) {
@@ -172,7 +177,8 @@ final class BatchWriter {
     long[] sequences = columns[SEQUENCE].start(picked);
     long[] senders = columns[SENDER].start(picked);
     long[] kinds = columns[KIND].start(picked);
-    int[] starts = rowStarts = rowStarts.length < picked ? new int[order.length] : rowStarts;
+    rowStarts = rowStarts.length < picked ? new int[order.length] : rowStarts;
+    int[] starts = rowStarts;
     for (int i = 0; i < picked; i++) {
       int at = order[i] * WORDS;
       times[i] = timesNs[order[i]];

@@ -43,9 +43,7 @@ final class EventRow {
 
   /** Returns the late bound, given what its column has. */
   static int lateNs(byte[] bytes, int row, int flags, int packed) {
-    return (flags & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack(packed)
-        : (int) longAt(bytes, row);
+    return (flags & Batch.ODD_BOUNDS) == 0 ? PackedBounds.unpack(packed) : (int) longAt(bytes, row);
   }
 
   /** Gives the event that was last added to a block its bounds, and all else that its row has. */

@@ -43,10 +43,7 @@ final class Window {
     int kept = 0;
     for (int event = 0; event < events.size(); event++) {
       indexes[kept] = event;
-      kept +=
-          afterNsByType == null || timesNs[event] > afterNsByType[events.type(event)]
-              ? 1
-              : 0;
+      kept += afterNsByType == null || timesNs[event] > afterNsByType[events.type(event)] ? 1 : 0;
     }
     order.sort(timesNs, kept);
   }
