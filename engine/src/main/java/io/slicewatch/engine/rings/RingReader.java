@@ -1,5 +1,11 @@
 package io.slicewatch.engine.rings;
 
+import java.util.Arrays;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.rules.program.Route;
+import java.util.BitSet;
+import io.slicewatch.wire.Keys;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -24,6 +30,8 @@ public final class RingReader {
   private final RingInstance instance = new RingInstance();
   private final RowKey key = new RowKey();
   private final RowImage image = new RowImage();
+  private long[] hashes = new long[16];
+  private int[] offsets = {};
 
   RingReader(RingStore store) {
     this.store = store;
@@ -50,6 +58,42 @@ public final class RingReader {
       }
     }
     return null;
+  }
+
+  /** Brings into the cache the rows that some events' whole bindings have in some rules. */
+  public void warm(EventBlock block, BitSet rules) {
+    int count = 0;
+    for (int event = 0; event < block.size(); event++) {
+      for (Entrance entrance : store.families().entrances(block.type(event))) {
+        if (entrance.isWhole() && reachesAny(entrance, rules)) {
+          hashes = count < hashes.length ? hashes : Arrays.copyOf(hashes, 2 * count);
+          hashes[count++] = hash(entrance.anyRoute(), block, event) ^ entrance.family.salt;
+        }
+      }
+    }
+    store.fetch(hashes, 0, count);
+  }
+
+  private static boolean reachesAny(Entrance entrance, BitSet rules) {
+    for (long rest = entrance.members(); rest != 0; rest &= rest - 1) {
+      if (rules.get(entrance.family.rule(Long.numberOfTrailingZeros(rest)).index())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long hash(Route route, EventBlock block, int event) {
+    byte[] bytes = block.bytes(event);
+    int fields = route.type().fieldTypes().length;
+    offsets = fields <= offsets.length ? offsets : new int[fields];
+    route.type().locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
+    long hash = 0;
+    for (int parameter = 0; parameter < route.rule().parameterCount(); parameter++) {
+      int at = offsets[route.fieldOf(parameter)];
+      hash = Binding.combine(hash, store.program.hashKey(bytes, at, Keys.length(bytes, at)));
+    }
+    return hash;
   }
 
   /** Visits the instances whose bindings contain one. */

@@ -486,6 +486,9 @@ public final class RowEngine implements Engine {
   public void warm(EventBlock block, BitSet rules) {
     requireOpen();
     loop.warm(block, rules);
+    if (store.rings != null) {
+      store.rings.reader().warm(block, rules);
+    }
   }
 
   @Override

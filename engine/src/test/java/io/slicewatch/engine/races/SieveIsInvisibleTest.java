@@ -1,5 +1,12 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.KeptBindings;
+import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.rings.TierShuffler;
+import java.util.stream.Stream;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.RandomCase;
@@ -131,6 +138,47 @@ final class SieveIsInvisibleTest {
     long stepNs = 3 * trial.trace.given.tickNs;
     trial.assertSameVerdicts(shards ->
         shards.lagging(new SplittableRandom(seed)).shaken(new SplittableRandom(seed), stepNs));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andWhileRandomInstancesChangeTiersAndMemoryComesAndGoes(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    new Trial(seed)
+        .assertSameVerdicts(shards -> {
+          MemoryBudget budget = new MemoryBudget(1 << 30);
+          return shards
+              .within(budget)
+              .inTurns(
+                  1 << random.nextInt(12),
+                  engine -> {
+                    long change = budget.isFull() ? -1 << 30 : random.nextInt(16) == 0 ? 1 << 30 : 0;
+                    budget.add(change, change);
+                    shuffle(engine, random);
+                  })
+              .whole();
+        });
+  }
+
+  private static void shuffle(Engine engine, SplittableRandom random) {
+    for (int rule = 0; engine.rings() != null && rule < engine.program().rules().size(); rule++) {
+      if (!engine.isInterrupted(rule) && random.nextBoolean()) {
+        new TierShuffler(engine, random).atCut(rule, (index, keys) -> !isKept(engine, index, keys));
+      }
+    }
+  }
+
+  /** Whether races or gaps keep something about a binding, or about a part of it. */
+  private static boolean isKept(Engine engine, int rule, Binding binding) {
+    List<KeptBindings> keepers =
+        Stream.of(new RaceTerms(engine.races(), rule).kept(), engine.gaps().kept(rule))
+            .filter(Objects::nonNull)
+            .toList();
+    return IntStream.rangeClosed(1, binding.mask())
+        .anyMatch(mask -> {
+          int hash = binding.project(mask).hash(engine.program());
+          return keepers.stream().anyMatch(kept -> kept.mayHave(mask, hash));
+        });
   }
 
   @ParameterizedTest

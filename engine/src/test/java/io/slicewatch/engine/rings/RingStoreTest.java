@@ -1,0 +1,181 @@
+package io.slicewatch.engine.rings;
+
+import static io.slicewatch.engine.rings.HoldRings.CHILDREN;
+import static io.slicewatch.engine.rings.HoldRings.OTHERS;
+import static io.slicewatch.engine.rings.HoldRings.SECOND;
+import static io.slicewatch.engine.rings.HoldRings.SETTLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rings with enough rows for large pages, an index that grows, and memory that runs out. */
+class RingStoreTest {
+  private static final String ALL = SETTLED + CHILDREN + OTHERS;
+  private static final int MIB = 1 << 20;
+
+  /** A second of holds. Those of five seconds ago are captured, but for one in fifty. */
+  private static void playSecond(HoldRings holds, int second, int perSecond) {
+    for (long hold = (long) second * perSecond; hold < (second + 1L) * perSecond; hold++) {
+      holds.step("hold", hold % 1009, hold);
+      long earlier = hold - 5L * perSecond;
+      if (earlier >= 0 && earlier % 50 != 0) {
+        holds.step("capture", earlier % 1009, earlier);
+      }
+    }
+    holds.advance(SECOND);
+  }
+
+  private static long usedBytes(HoldRings holds) {
+    return holds.engine.spillSpace().slabs.usedBytes() + holds.rings().heapBytes();
+  }
+
+  @Test
+  void aSettledHoldTakesAtMost56BytesWhichGoBackOnceItExpires() {
+    try (HoldRings holds = new HoldRings(SETTLED, true)) {
+      for (int second = 0; second < 150; second++) {
+        playSecond(holds, second, 5000);
+        if (second > 100) {
+          assertThat(usedBytes(holds)).isLessThan(56 * holds.engine.rows());
+        }
+      }
+      holds.advance(200 * SECOND);
+      assertThat(holds.engine.rows()).isZero();
+      assertThat(holds.engine.holdsNothing(0)).isTrue();
+      for (int turn = 0; turn < 1000; turn++) {
+        holds.advance(1);
+      }
+      assertThat(usedBytes(holds)).isLessThan(64 << 10);
+      assertThat(holds.engine.bytes()).isLessThan(MIB);
+    }
+  }
+
+  @Test
+  void aFewLongLivedRowsDoNotKeepTheirPages() {
+    try (HoldRings holds = new HoldRings(CHILDREN, true)) {
+      for (int second = 0; second < 300; second++) {
+        playSecond(holds, second, 1000);
+      }
+      assertThat(holds.engine.rows()).isEqualTo(5000 + 295 * 20);
+      assertThat(usedBytes(holds)).isLessThan(120 * holds.engine.rows());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 512})
+  void digestsAndCountsAreTheEnginesWhileRulesOfOneRowExpireInTurn(int longestKey) {
+    try (HoldRings tiered = new HoldRings(ALL, true);
+        HoldRings plain = new HoldRings(ALL, false)) {
+      for (HoldRings each : longestKey == 0 ? List.<HoldRings>of() : List.of(tiered, plain)) {
+        each.spelling = hold -> hold + "/".repeat((int) (hold % (longestKey - 6)));
+      }
+      for (int second = 0; second < 300; second++) {
+        int perSecond = second < 120 ? 300 : 0;
+        playSecond(tiered, second, perSecond);
+        playSecond(plain, second, perSecond);
+        tiered.assertSameAs(plain);
+      }
+    }
+  }
+
+  @Test
+  void soAreTheyWhereSomeDeadlinesArePastTheEndOfTime() {
+    String endless = CHILDREN.replace("7d", (Long.MAX_VALUE / SECOND - 1_800_000_010) + "s");
+    try (HoldRings tiered = new HoldRings(endless + OTHERS.replace("100s", "100000d"), true);
+        HoldRings plain = new HoldRings(endless + OTHERS.replace("100s", "100000d"), false)) {
+      for (int second = 0; second < 20; second++) {
+        playSecond(tiered, second, 100);
+        playSecond(plain, second, 100);
+        tiered.assertSameAs(plain);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotHasTheRowsAsTheyWereAndRestoresWithOrWithoutRings(boolean hasRings) {
+    try (HoldRings holds = new HoldRings(ALL, true);
+        HoldRings restored = new HoldRings(ALL, hasRings)) {
+      for (int second = 0; second < 60; second++) {
+        playSecond(holds, second, 1000);
+      }
+      List<Long> before = holds.summary();
+      Snapshot abandoned = holds.engine.snapshot(PositionRange.ALL);
+      Snapshot snapshot = holds.engine.snapshot(PositionRange.ALL);
+      Restore restore = restored.engine.restore();
+      int second = 60;
+      for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; holds.advance(20 * SECOND)) {
+        restore.add(chunk);
+        playSecond(holds, second++, 1000);
+      }
+      restore.finish();
+      assertThat(restored.summary()).isEqualTo(before);
+      assertThat(restored.engine.rings() != null && restored.rings().holdsAny(0))
+          .isEqualTo(hasRings);
+
+      long claimedBytes = usedBytes(holds);
+      abandoned.close();
+      assertThat(usedBytes(holds)).isLessThan(claimedBytes - MIB);
+    }
+  }
+
+  @Test
+  void aParentsChildrenAreHandedOverInSlicesThoughMoreArriveMeanwhile() {
+    try (HoldRings holds = new HoldRings(CHILDREN, true)) {
+      for (int hold = 0; hold < 30_000; hold++) {
+        holds.step("hold", hold % 3 == 0 ? 0 : hold, hold);
+      }
+      RuleFamily family = Objects.requireNonNull(holds.rings().families().of(0));
+      byte[] parent = Keys.pack("acct_0");
+      int calls = 1;
+      while (!holds.rings().handOverChildren(family, 1, 1, parent, 0, parent.length, 500)) {
+        holds.step("hold", 0, 30_000 + calls++);
+        holds.advance(1);
+      }
+      assertThat(calls).isGreaterThan(10);
+      assertThat(holds.rings().reader().count()).isEqualTo(20_000);
+      List<Binding> children = new ArrayList<>();
+      holds.engine.forEachContaining(0, new Binding(1, parent), each -> children.add(each.binding()));
+      assertThat(children).hasSize(10_000 + calls - 1).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void rowsThatDoNotFitGoToDiskAndNoneIsLost() {
+    String endless = SETTLED.replace("30s", "300d");
+    Consumer<HoldRings> play =
+        holds -> {
+          for (int hold = 0; hold < 600_000; hold++) {
+            holds.step("hold", 0, hold);
+            if (hold % 2000 == 0) {
+              holds.advance(SECOND / 10);
+            }
+          }
+          holds.advance(1);
+        };
+    MemoryBudget budget = new MemoryBudget(8 * MIB);
+    try (HoldRings limited = new HoldRings(endless, true);
+        HoldRings unlimited = new HoldRings(endless, true)) {
+      limited.engine.limitMemory(budget, HeapColdStore::new);
+      play.accept(limited);
+      play.accept(unlimited);
+      limited.assertSameAs(unlimited);
+      assertThat(usedBytes(unlimited)).isGreaterThan(20 * MIB);
+      assertThat(budget.residentBytes()).isLessThan(9 * MIB);
+      assertThat(limited.rings().reader().count()).isGreaterThan(50_000);
+    }
+  }
+}
