@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.memory.Memory;
 import java.util.Arrays;
@@ -114,22 +115,22 @@ final class RingPage {
   }
 
   /** Takes in the row that has just been written after the last. */
-  void admit(long row, long weight) {
+  void admit(long row, long[] words, long weight) {
     count++;
     rows++;
     ring.rows++;
-    addTerms(row, weight);
+    addTerms(row, words, weight);
     int[] timedStamps = ring.timedStamps;
     if (timedStamps.length == 1) {
-      widen(0, RowRing.timeNs(row, timedStamps[0]));
+      widen(0, words[2 * timedStamps[0]]);
     } else {
-      widenAll(row);
+      widenAll(words);
     }
   }
 
-  private void widenAll(long row) {
+  private void widenAll(long[] words) {
     for (int timed = 0; timed < ring.timedStamps.length; timed++) {
-      widen(timed, RowRing.timeNs(row, ring.timedStamps[timed]));
+      widen(timed, words[2 * ring.timedStamps[timed]]);
     }
   }
 
@@ -153,13 +154,16 @@ final class RingPage {
   }
 
   /** A row changes in place unless its deadlines would, or a snapshot has yet to read it. */
-  boolean mayOverwrite(int number, long[] words) {
-    return (claims == null || number >= claims.rows) && ring.hasTimers(address(number), words);
+  boolean mayOverwrite(int number, RowImage row) {
+    return ring.shape.id == row.shape.id
+        && (claims == null || number >= claims.rows)
+        && (ring.isWide || !RowRing.needsWidth(row))
+        && (ring.timedStamps.length == 0 || ring.hasTimers(address(number), row.words));
   }
 
   void end(int number, long weight) {
     long row = address(number);
-    addTerms(row, -weight);
+    removeTerms(row, weight);
     RowRing.markEnded(row);
     rows--;
     ring.rows--;
@@ -175,10 +179,17 @@ final class RingPage {
     }
   }
 
-  void addTerms(long row, long weight) {
-    ring.sums.add(row, weight);
+  void addTerms(long row, long[] words, long weight) {
+    ring.sums.add(row, words, weight);
     if (sums != null) {
       sums.add(row, weight);
+    }
+  }
+
+  void removeTerms(long row, long weight) {
+    ring.sums.add(row, -weight);
+    if (sums != null) {
+      sums.add(row, -weight);
     }
   }
 

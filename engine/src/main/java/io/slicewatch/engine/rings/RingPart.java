@@ -79,7 +79,7 @@ final class RingPart {
   }
 
   long deadlineNs(long row) {
-    return timed < 0 ? Timer.NEVER : deadlineAfter(RowRing.timeNs(row, part.entered()));
+    return timed < 0 ? Timer.NEVER : deadlineAfter(ring.timeNs(row, part.entered()));
   }
 
   private long deadlineAfter(long enteredNs) {
@@ -152,7 +152,7 @@ final class RingPart {
         if (deadlineNs > afterNs && deadlineNs <= untilNs && !visitor.visit(page, number)) {
           return false;
         } else if (timed >= 0 && !RowRing.hasEnded(row)) {
-          leastNs = Math.min(leastNs, RowRing.timeNs(row, part.entered()));
+          leastNs = Math.min(leastNs, ring.timeNs(row, part.entered()));
         }
       }
     }
@@ -247,7 +247,7 @@ final class RingPart {
     for (int number = 0; number < page.count; number++) {
       long row = page.address(number);
       long assumed =
-          DigestTerms.factor(part.state(), RowRing.timeNs(row, part.entered()) + part.durationNs());
+          DigestTerms.factor(part.state(), ring.timeNs(row, part.entered()) + part.durationNs());
       long factor = isLive(row) ? DigestTerms.factor(part.state(), deadlineNs(row)) : 0;
       if (factor != assumed && !RowRing.hasEnded(row)) {
         long variablesHash = initialHash;

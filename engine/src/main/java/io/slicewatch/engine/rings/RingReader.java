@@ -183,7 +183,7 @@ public final class RingReader {
         int count = part.count(page);
         if (count > 0) {
           long middle = page.address(page.count / 2);
-          counter.add(part.part.state(), RowRing.timeNs(middle, part.part.opened()), count);
+          counter.add(part.part.state(), part.ring.timeNs(middle, part.part.opened()), count);
         }
       }
     }

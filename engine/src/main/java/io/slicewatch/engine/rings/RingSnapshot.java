@@ -122,17 +122,17 @@ public final class RingSnapshot implements AutoCloseable {
       described = ring;
     }
     for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
-      nameSources(out, stamp, count);
+      nameSources(out, ring, stamp, count);
     }
     out.writeByte(ROWS);
     out.writeVarint(count);
     for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
       for (int i = 0; i < count; i++) {
-        values[i] = RowRing.timeNs(rows[i], stamp);
+        values[i] = ring.timeNs(rows[i], stamp);
       }
       writeColumn(out, count);
       for (int i = 0; i < count; i++) {
-        int origin = RowRing.origin(rows[i], stamp);
+        int origin = ring.origin(rows[i], stamp);
         values[i] = Integer.toUnsignedLong(Integer.rotateLeft(origin, ORIGIN_ROTATION));
       }
       writeColumn(out, count);
@@ -171,9 +171,9 @@ public final class RingSnapshot implements AutoCloseable {
     Arrays.stream(ints).forEach(out::writeSigned);
   }
 
-  private void nameSources(ByteWriter out, int stamp, int count) {
+  private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
     for (int i = 0; i < count; i++) {
-      int source = RowImage.source(RowRing.origin(rows[i], stamp));
+      int source = RowImage.source(ring.origin(rows[i], stamp));
       if (!named.get(source) && source != RingInstance.TIMER) {
         named.set(source);
         out.writeByte(SOURCE);

@@ -164,7 +164,7 @@ public final class RingStore {
     }
     RingPage page = pages.of((int) place);
     int number = RingPages.numberOf((int) place);
-    if (page.ring.shape.id == row.shape.id && page.mayOverwrite(number, row.words)) {
+    if (page.mayOverwrite(number, row)) {
       overwrite(page, page.address(number), row.words, weight);
       return place;
     }
@@ -175,23 +175,23 @@ public final class RingStore {
     int ref =
         row.shape.members == 0
             ? 0
-            : append(lastPage(row.shape, length), weight, key, at, length, row.words);
+            : append(lastPage(row, length), weight, key, at, length, row.words);
     relink(indexHash(hash), (int) place, ref);
     return Integer.toUnsignedLong(ref);
   }
 
   private long insert(long hash, byte[] key, int at, int length, RowImage row) {
     long weight = DigestTerms.weight((int) hash, 0);
-    int ref = append(lastPage(row.shape, length), weight, key, at, length, row.words);
+    int ref = append(lastPage(row, length), weight, key, at, length, row.words);
     foundRef = 0;
     index.add(indexHash(hash), ref);
     return Integer.toUnsignedLong(ref);
   }
 
   private void overwrite(RingPage page, long row, long[] words, long weight) {
-    page.addTerms(row, -weight);
+    page.removeTerms(row, weight);
     pages.write(page, row, words);
-    page.addTerms(row, weight);
+    page.addTerms(row, words, weight);
   }
 
   /** Has the index name another row in place of one, or with 0 none. */
@@ -206,8 +206,8 @@ public final class RingStore {
   }
 
   /** Returns the page for a new row. */
-  private RingPage lastPage(RowShape shape, int keyLength) {
-    RowRing ring = ring(shape, keyLength);
+  private RingPage lastPage(RowImage row, int keyLength) {
+    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.needsWidth(row));
     RingPage last = ring.last;
     return last == null || last.isFull() ? pages.add(ring, null) : last;
   }
@@ -219,7 +219,7 @@ public final class RingStore {
     long row = page.address(number);
     pages.write(page, row, words);
     Memory.write(row + ring.keyAt, key, at, length);
-    page.admit(row, weight);
+    page.admit(row, words, weight);
     if (ring.parentMasks.length > 0) {
       addParents(page, key, at);
     }
@@ -234,20 +234,19 @@ public final class RingStore {
     page.filledAt = pages.clock;
   }
 
-  private RowRing ring(RowShape shape, int keyLength) {
-    int keyBytes = RowRing.keyBytesFor(keyLength);
+  private RowRing ring(RowShape shape, int keyBytes, boolean isWide) {
     RowRing ring = shape.id < ringsByShape.length ? ringsByShape[shape.id] : null;
-    while (ring != null && ring.keyBytes != keyBytes) {
+    while (ring != null && (ring.keyBytes != keyBytes || ring.isWide != isWide)) {
       ring = ring.sibling;
     }
-    return ring != null ? ring : addRing(shape, keyBytes);
+    return ring != null ? ring : addRing(shape, keyBytes, isWide);
   }
 
-  private RowRing addRing(RowShape shape, int keyBytes) {
+  private RowRing addRing(RowShape shape, int keyBytes, boolean isWide) {
     if (shape.id >= ringsByShape.length) {
       ringsByShape = Arrays.copyOf(ringsByShape, 2 * shape.id + 1);
     }
-    RowRing ring = new RowRing(shape, keyBytes, ringsByShape[shape.id], cuts);
+    RowRing ring = new RowRing(shape, keyBytes, isWide, ringsByShape[shape.id], cuts);
     ringsByShape[shape.id] = ring;
     rings.add(ring);
     for (RingPart part : ring.parts) {

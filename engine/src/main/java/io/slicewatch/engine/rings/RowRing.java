@@ -11,15 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The rows of one shape whose keys have about one length, in pages, oldest first.
  *
  * <pre>
- * 12  each stamp: a time, and its origin. The first time's top bit says that the row has ended
+ * 12  the first stamp: a time, whose top bit says that the row has ended, and its origin
+ *  9  each other stamp: its time less the first's, and its origin. In a <em>wide</em> ring, 12
  *  8  each number
  *     the packed keys
  * </pre>
  *
- * So a row with a UUID for its key and two stamps takes 41 bytes.
+ * So a row with a UUID for its key and two stamps within nine minutes takes 38 bytes.
  */
 final class RowRing {
-  static final int STAMP_BYTES = 12;
+  /** The room for the distance between two times, unless the ring is wide. */
+  private static final int NEAR_BITS = 40;
 
   /** Keys up to this length are padded to four bytes, and longer ones by up to an eighth. */
   private static final int SHORT_KEY_BYTES = 65;
@@ -36,6 +38,7 @@ final class RowRing {
   final int keyAt;
   final int keyBytes;
   final int rowBytes;
+  final boolean isWide;
 
   /** The stamps from which timers count. */
   final int[] timedStamps;
@@ -46,8 +49,11 @@ final class RowRing {
   /** Of the rows that have not ended. */
   final RowSums sums;
 
-  /** The shape's ring for keys of another length. */
+  /** The shape's ring for keys of another length, or the other width. */
   final @Nullable RowRing sibling;
+
+  private final int distanceBits;
+  private final int stampBytes;
 
   @Nullable RingPage first;
   @Nullable RingPage last;
@@ -59,14 +65,17 @@ final class RowRing {
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
 
-  RowRing(RowShape shape, int keyBytes, @Nullable RowRing sibling, RingCuts cuts) {
+  RowRing(RowShape shape, int keyBytes, boolean isWide, @Nullable RowRing sibling, RingCuts cuts) {
     this.shape = shape;
     this.sibling = sibling;
     this.familyId = shape.family.id;
     this.stamps = shape.stamps;
     this.numbers = shape.numbers;
     this.fullMask = shape.family.fullMask();
-    this.numbersAt = shape.stamps * STAMP_BYTES;
+    this.isWide = isWide;
+    this.distanceBits = isWide ? Long.SIZE : NEAR_BITS;
+    this.stampBytes = distanceBits / Byte.SIZE + Integer.BYTES;
+    this.numbersAt = Long.BYTES + Integer.BYTES + (stamps - 1) * stampBytes;
     this.keyAt = numbersAt + shape.numbers * Long.BYTES;
     this.keyBytes = keyBytes;
     this.rowBytes = keyAt + keyBytes;
@@ -97,12 +106,37 @@ final class RowRing {
     Memory.putLong(row, Memory.getLong(row) | Long.MIN_VALUE);
   }
 
-  static long timeNs(long row, int stamp) {
-    return Memory.getLong(row + (long) stamp * STAMP_BYTES) & Long.MAX_VALUE;
+  /** Whether a row's times are too far apart for a ring that is not wide. */
+  static boolean needsWidth(RowImage row) {
+    long[] words = row.words;
+    int stamps = row.shape.stamps;
+    return stamps > 1 && (isFar(words, 1) || (stamps > 2 && isAnyFar(words, stamps)));
   }
 
-  static int origin(long row, int stamp) {
-    return Memory.getInt(row + (long) stamp * STAMP_BYTES + Long.BYTES);
+  private static boolean isAnyFar(long[] words, int stamps) {
+    int stamp = 2;
+    while (stamp < stamps && !isFar(words, stamp)) {
+      stamp++;
+    }
+    return stamp < stamps;
+  }
+
+  private static boolean isFar(long[] words, int stamp) {
+    return (words[2 * stamp] - words[0] + (1L << (NEAR_BITS - 1))) >>> NEAR_BITS != 0;
+  }
+
+  long timeNs(long row, int stamp) {
+    long firstNs = Memory.getLong(row) & Long.MAX_VALUE;
+    return stamp == 0 ? firstNs : firstNs + distanceNs(row, stamp);
+  }
+
+  /** A distance is the top of the word that ends where its origin starts. */
+  private long distanceNs(long row, int stamp) {
+    return Memory.getLong(row + (long) stamp * stampBytes) >> (Long.SIZE - distanceBits);
+  }
+
+  int origin(long row, int stamp) {
+    return Memory.getInt(row + Long.BYTES + (long) stamp * stampBytes);
   }
 
   long number(long row, int number) {
@@ -114,7 +148,8 @@ final class RowRing {
    * at most one number, and a loop would take twice as long for those.
    */
   void read(long row, long[] words) {
-    readStamp(row, words, 0);
+    words[0] = timeNs(row, 0);
+    words[1] = origin(row, 0);
     if (stamps > 1) {
       readStamp(row, words, 1);
     }
@@ -135,14 +170,16 @@ final class RowRing {
     }
   }
 
-  private static void readStamp(long row, long[] words, int stamp) {
-    words[2 * stamp] = timeNs(row, stamp);
+  private void readStamp(long row, long[] words, int stamp) {
+    words[2 * stamp] = words[0] + distanceNs(row, stamp);
     words[2 * stamp + 1] = origin(row, stamp);
   }
 
   /** Writes a row's words, and returns a bit for each error grade among them. */
   int write(long row, long[] words) {
-    int grades = writeStamp(row, words, 0);
+    Memory.putLong(row, words[0]);
+    Memory.putInt(row + Long.BYTES, (int) words[1]);
+    int grades = 1 << RowImage.grade((int) words[1]);
     if (stamps > 1) {
       grades |= writeStamp(row, words, 1);
     }
@@ -163,10 +200,12 @@ final class RowRing {
     return grades;
   }
 
-  private static int writeStamp(long row, long[] words, int stamp) {
+  /** The origin takes the top of the distance's word, unless the ring is wide. */
+  private int writeStamp(long row, long[] words, int stamp) {
     int origin = (int) words[2 * stamp + 1];
-    Memory.putLong(row + (long) stamp * STAMP_BYTES, words[2 * stamp]);
-    Memory.putInt(row + (long) stamp * STAMP_BYTES + Long.BYTES, origin);
+    long originAt = row + Long.BYTES + (long) stamp * stampBytes;
+    Memory.putLong(originAt - (distanceBits >>> 3), words[2 * stamp] - words[0]);
+    Memory.putInt(originAt, origin);
     return 1 << RowImage.grade(origin);
   }
 

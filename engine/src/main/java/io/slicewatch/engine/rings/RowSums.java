@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.memory.Memory;
-
 /**
  * Sums over some of a ring's rows, from which each rule's share of the digest follows. Each term is
  * the weight of a row's keys, times 1 or a timed stamp's time, times 1 or a number. So the work for
@@ -12,11 +10,13 @@ final class RowSums {
   private final long[] sums;
   private final int width;
 
-  /** Whether rows have at most one timed stamp and one number, and where those are. */
+  /** Whether rows have at most one timed stamp and one number. */
   private final boolean isSimple;
 
-  private final int timeAt;
-  private final int numberAt;
+  /** What such a row lacks is taken from its first word, into sums that nobody asks for. */
+  private final int timedStamp;
+
+  private final int numberWord;
 
   RowSums(RowRing ring) {
     int times = ring.timedStamps.length;
@@ -24,19 +24,30 @@ final class RowSums {
     this.width = 1 + Math.max(1, ring.numbers);
     this.sums = new long[(1 + Math.max(1, times)) * width];
     this.isSimple = times <= 1 && ring.numbers <= 1;
-    // What a row lacks is read from its first word, into sums that nobody asks for.
-    this.timeAt = times == 0 ? 0 : ring.timedStamps[0] * RowRing.STAMP_BYTES;
-    this.numberAt = ring.numbers == 0 ? 0 : ring.numbersAt;
+    this.timedStamp = times == 0 ? 0 : ring.timedStamps[0];
+    this.numberWord = ring.numbers == 0 ? 0 : 2 * ring.stamps;
   }
 
-  /** Adds a row that has not ended, or with a negated weight takes it away. */
+  /** Adds a row, or with a negated weight takes it away. */
   void add(long row, long weight) {
-    if (!isSimple) {
+    if (isSimple) {
+      add(weight, ring.timeNs(row, timedStamp), numberWord == 0 ? 0 : ring.number(row, 0));
+    } else {
       addAny(row, weight);
-      return;
     }
-    long timed = weight * Memory.getLong(row + timeAt);
-    long number = Memory.getLong(row + numberAt);
+  }
+
+  /** Does the same for a row that has just been written, which is slow to read. */
+  void add(long row, long[] words, long weight) {
+    if (isSimple) {
+      add(weight, words[2 * timedStamp], words[numberWord]);
+    } else {
+      addAny(row, weight);
+    }
+  }
+
+  private void add(long weight, long timeNs, long number) {
+    long timed = weight * timeNs;
     long[] all = sums;
     all[3] += timed * number;
     all[2] += timed;
@@ -46,7 +57,7 @@ final class RowSums {
 
   private void addAny(long row, long weight) {
     for (int timed = -1; timed < ring.timedStamps.length; timed++) {
-      long term = timed < 0 ? weight : weight * RowRing.timeNs(row, ring.timedStamps[timed]);
+      long term = timed < 0 ? weight : weight * ring.timeNs(row, ring.timedStamps[timed]);
       sums[(1 + timed) * width] += term;
       for (int number = 0; number < ring.numbers; number++) {
         sums[(1 + timed) * width + 1 + number] += term * ring.number(row, number);

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.Evidence;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -136,6 +138,13 @@ final class HoldRings implements AutoCloseable {
             rules.stream().mapToLong(engine::digest), LongStream.of(engine.rows()))
         .boxed()
         .toList();
+  }
+
+  List<List<Evidence>> evidence() {
+    List<List<Evidence>> all = new ArrayList<>();
+    rules.stream()
+        .forEach(rule -> engine.forEachContaining(rule, Binding.EMPTY, each -> all.add(each.evidence())));
+    return all;
   }
 
   void assertSameAs(HoldRings other) {

@@ -92,6 +92,24 @@ class RingStoreTest {
   }
 
   @Test
+  void soAreTheyWhereARowsStepsAreEverFurtherApart() {
+    String slow = ALL.replace("30s", "3000d");
+    try (HoldRings tiered = new HoldRings(slow, true);
+        HoldRings plain = new HoldRings(slow, false)) {
+      for (int bits = 36; bits < 56; bits++) {
+        for (HoldRings each : List.of(tiered, plain)) {
+          each.step("hold", 0, bits);
+          each.advance((1L << bits) - bits % 3);
+          each.step("capture", 0, bits);
+          each.advance(1);
+        }
+        tiered.assertSameAs(plain);
+        assertThat(tiered.evidence()).containsExactlyInAnyOrderElementsOf(plain.evidence());
+      }
+    }
+  }
+
+  @Test
   void soAreTheyWhereSomeDeadlinesArePastTheEndOfTime() {
     String endless = CHILDREN.replace("7d", (Long.MAX_VALUE / SECOND - 1_800_000_010) + "s");
     try (HoldRings tiered = new HoldRings(endless + OTHERS.replace("100s", "100000d"), true);
