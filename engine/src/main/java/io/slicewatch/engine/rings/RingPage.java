@@ -1,8 +1,8 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.paths.RowImage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongToIntFunction;

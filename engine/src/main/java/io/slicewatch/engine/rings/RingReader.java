@@ -1,15 +1,15 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Arrays;
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.Entrance;
-import io.slicewatch.rules.program.Route;
-import java.util.BitSet;
-import io.slicewatch.wire.Keys;
-import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Keys;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

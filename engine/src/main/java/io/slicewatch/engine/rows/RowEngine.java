@@ -123,44 +123,7 @@ public final class RowEngine implements Engine {
   }
 
   private void postpone(EventBlock block, int rule) {
-    RuleRun run = run(rule);
-    int event = run.takeStop();
-    EventBlock rest = new EventBlock(block.size() - event);
-    run.takenEvents.set(block.size());
-    while (event < block.size()) {
-      int end = run.takenEvents.nextSetBit(event);
-      rest.addAll(block, event, end);
-      event = run.takenEvents.nextClearBit(end);
-    }
-    run.takenEvents.clear();
-    interruptions.postpone(rule, new RestOfBlock(run, rest));
-  }
-
-  /** The events of a block that one rule has yet to finish. */
-  private final class RestOfBlock implements BooleanSupplier {
-    private final RuleRun run;
-    private final EventBlock block;
-    private final BitSet only = new BitSet();
-    private int next;
-
-    RestOfBlock(RuleRun run, EventBlock block) {
-      this.run = run;
-      this.block = block;
-      only.set(run.index);
-    }
-
-    @Override
-    public boolean getAsBoolean() {
-      if (next < block.size() && block.timeNs(next) >= run.untilNs) {
-        // The rule has been stopped early, before the event that it was in the middle of.
-        run.unfinished = null;
-        run.stoppedAtTrigger = -1;
-      }
-      store.blocks++;
-      loop.apply(block, next, only);
-      next = run.takeStop();
-      return !interruptions.has(run.index);
-    }
+    interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
   }
 
   @Override

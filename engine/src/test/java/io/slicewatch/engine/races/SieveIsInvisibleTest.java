@@ -1,17 +1,15 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.KeptBindings;
-import io.slicewatch.engine.MemoryBudget;
-import io.slicewatch.engine.rings.TierShuffler;
-import java.util.stream.Stream;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.KeptBindings;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
+import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -21,10 +19,12 @@ import io.slicewatch.wire.FieldType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -152,7 +152,8 @@ final class SieveIsInvisibleTest {
               .inTurns(
                   1 << random.nextInt(12),
                   engine -> {
-                    long change = budget.isFull() ? -1 << 30 : random.nextInt(16) == 0 ? 1 << 30 : 0;
+                    long change =
+                        budget.isFull() ? -1 << 30 : random.nextInt(16) == 0 ? 1 << 30 : 0;
                     budget.add(change, change);
                     shuffle(engine, random);
                   })

@@ -1,12 +1,11 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.Evidence;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.Entrance;
@@ -15,6 +14,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Varints;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -115,7 +115,8 @@ final class HoldRings implements AutoCloseable {
       rings.read(place, row);
     }
     int origin = RowImage.origin(block.source(0), 0, entrance.slot);
-    if (rings.moves().step(row, entrance, entrance.members(), fields, 0, nowNs, origin, true) != 0) {
+    if (rings.moves().step(row, entrance, entrance.members(), fields, 0, nowNs, origin, true)
+        != 0) {
       throw new AssertionError("no move");
     }
     rings.put(hash, place, key, 0, key.length, row);
@@ -134,8 +135,7 @@ final class HoldRings implements AutoCloseable {
 
   /** Returns what two engines with the same instances agree on. */
   List<Long> summary() {
-    return LongStream.concat(
-            rules.stream().mapToLong(engine::digest), LongStream.of(engine.rows()))
+    return LongStream.concat(rules.stream().mapToLong(engine::digest), LongStream.of(engine.rows()))
         .boxed()
         .toList();
   }
@@ -143,7 +143,8 @@ final class HoldRings implements AutoCloseable {
   List<List<Evidence>> evidence() {
     List<List<Evidence>> all = new ArrayList<>();
     rules.stream()
-        .forEach(rule -> engine.forEachContaining(rule, Binding.EMPTY, each -> all.add(each.evidence())));
+        .forEach(rule ->
+            engine.forEachContaining(rule, Binding.EMPTY, each -> all.add(each.evidence())));
     return all;
   }
 

@@ -166,7 +166,8 @@ class RingStoreTest {
       assertThat(calls).isGreaterThan(10);
       assertThat(holds.rings().reader().count()).isEqualTo(20_000);
       List<Binding> children = new ArrayList<>();
-      holds.engine.forEachContaining(0, new Binding(1, parent), each -> children.add(each.binding()));
+      holds.engine.forEachContaining(
+          0, new Binding(1, parent), each -> children.add(each.binding()));
       assertThat(children).hasSize(10_000 + calls - 1).doesNotHaveDuplicates();
     }
   }

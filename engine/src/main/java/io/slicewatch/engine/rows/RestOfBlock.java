@@ -1,0 +1,48 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.EventBlock;
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+
+/** The events of a block that an interrupted rule has yet to finish. */
+final class RestOfBlock implements BooleanSupplier {
+  private final RuleRun run;
+  private final RowStore store;
+  private final EventLoop loop;
+  private final Interruptions interruptions;
+  private final EventBlock block;
+  private final BitSet only = new BitSet();
+  private int next;
+
+  /** Keeps the events from where the rule stopped, but for those that it took as a guest. */
+  RestOfBlock(
+      RuleRun run, EventBlock whole, RowStore store, EventLoop loop, Interruptions interruptions) {
+    int event = run.takeStop();
+    this.run = run;
+    this.store = store;
+    this.loop = loop;
+    this.interruptions = interruptions;
+    this.block = new EventBlock(whole.size() - event);
+    only.set(run.index);
+    run.takenEvents.set(whole.size());
+    while (event < whole.size()) {
+      int end = run.takenEvents.nextSetBit(event);
+      block.addAll(whole, event, end);
+      event = run.takenEvents.nextClearBit(end);
+    }
+    run.takenEvents.clear();
+  }
+
+  @Override
+  public boolean getAsBoolean() {
+    if (next < block.size() && block.timeNs(next) >= run.untilNs) {
+      // The rule has been stopped early, before the event that it was in the middle of.
+      run.unfinished = null;
+      run.stoppedAtTrigger = -1;
+    }
+    store.blocks++;
+    loop.apply(block, next, only);
+    next = run.takeStop();
+    return !interruptions.has(run.index);
+  }
+}
