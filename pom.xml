@@ -41,6 +41,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- -Werror stops at the first file. With -Dchecks.warnings=-g, all warnings are listed. -->
     <checks.warnings>-Werror</checks.warnings>
+    <fabric8.version>8.0.0</fabric8.version>
     <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>

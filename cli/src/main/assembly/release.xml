@@ -42,7 +42,36 @@
         <exclude>com.github.luben:zstd-jni</exclude>
         <exclude>at.yawk.lz4:lz4-java</exclude>
         <exclude>org.xerial.snappy:snappy-java</exclude>
+        <exclude>org.bitbucket.b_c:jose4j</exclude>
+        <exclude>io.fabric8:*</exclude>
+        <exclude>org.snakeyaml:snakeyaml-engine</exclude>
+        <exclude>tools.jackson.dataformat:jackson-dataformat-yaml</exclude>
       </excludes>
+    </dependencySet>
+    <!-- Netty would copy its native code to the temporary folder, which a hardened host forbids. -->
+    <dependencySet>
+      <outputDirectory>lib/netty</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+    <!-- Only the reaper has lib/kubernetes on its class path. -->
+    <dependencySet>
+      <outputDirectory>lib/kubernetes</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>io.fabric8:*</include>
+        <include>org.snakeyaml:snakeyaml-engine</include>
+        <include>tools.jackson.dataformat:jackson-dataformat-yaml</include>
+      </includes>
     </dependencySet>
     <!-- Only the kafka command has lib/kafka on its class path. -->
     <dependencySet>
@@ -50,6 +79,7 @@
       <scope>runtime</scope>
       <includes>
         <include>org.apache.kafka:kafka-clients</include>
+        <include>org.bitbucket.b_c:jose4j</include>
       </includes>
     </dependencySet>
     <!-- Kafka's compression, with the native code of Linux on x86-64 and ARM64 only. -->

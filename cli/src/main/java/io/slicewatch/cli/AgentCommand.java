@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "agent",
     description = {
-      "Send the events of this host's Python and Node emitters, and the last events of Java"
+      "Send the events of this host's Python, Node and Go emitters, and the last events of Java"
           + " processes that die here.",
       "Run one on each host, as the applications' user. It runs until it is stopped, and then waits"
           + " for the emitters to end, sends the rest of their events and closes their sources."
@@ -36,6 +36,13 @@ final class AgentCommand implements Callable<Integer> {
       description = "Where the emitters keep spools. Default: $SLICEWATCH_SPOOL_DIR, or theirs.")
   @Nullable Path spoolDirectory;
 
+  // Lets one agent serve pods that run as different users. It is off because every user can then
+  // write to the folder. Turn it on for a DaemonSet. See journal/pods-that-die.md.
+  @Option(
+      names = "--all-users",
+      description = "Let every user keep spools in --spool-dir. The agent must run as root.")
+  boolean allUsers;
+
   @Option(
       names = "--drain",
       paramLabel = "DURATION",
@@ -54,13 +61,17 @@ final class AgentCommand implements Callable<Integer> {
     try {
       BlockedSignals.exitOnNext();
       String addresses = String.join(",", cluster.endpoints());
+      Path named =
+          spoolDirectory == null || spoolDirectory.toString().isEmpty() ? null : spoolDirectory;
+      if (allUsers && named == null) {
+        throw CommandFailure.badInput("--all-users needs --spool-dir");
+      } else if (allUsers && named != null) {
+        ClientAgent.openToAllUsers(named);
+      }
       SpoolAgent spools =
           SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
       System.err.println("watching for the spools of dead processes");
-      boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
-      ClientAgent clients =
-          new ClientAgent(
-              isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println);
+      ClientAgent clients = new ClientAgent(named, RelayCalls.of(cluster), Terminal::println);
       onStop.complete(() -> {
         if (!hasFailed) {
           Runtime.getRuntime().halt(drain(clients, spools));

@@ -26,6 +26,7 @@ final class JavaCommand {
     words.addAll(optionsIn("common.options"));
     words.addAll(optionsIn(optionsFile));
     words.addAll(List.of(moreOptions));
+    words.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     String extra = System.getenv().getOrDefault("SLICEWATCH_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
       words.addAll(List.of(extra.split("\\s+", -1)));

@@ -40,6 +40,7 @@ public final class Main {
           SendCommand.class,
           KafkaCommand.class,
           AgentCommand.class,
+          ReaperCommand.class,
 
           // Measuring.
           BenchCommand.class,

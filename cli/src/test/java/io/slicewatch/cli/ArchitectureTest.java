@@ -91,6 +91,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheReaperNeedsTheKubernetesClient() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.slicewatch.feeds.kubernetes")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.fabric8..")
+        .check(CLASSES);
+  }
+
+  @Test
   void theServersPackagesFormNoCycle() {
     slices().matching("io.slicewatch.server.(*)..").should().beFreeOfCycles().check(CLASSES);
   }

@@ -40,6 +40,7 @@ public final class EmitterBuilder {
   private boolean ownTimes;
   private boolean isRecording;
   private boolean mayRelayAnyType;
+  private boolean actsOnceAccepted;
   private long ownErrorNs;
   private boolean sharedConnection;
   private boolean closeOnExit = true;
@@ -122,6 +123,18 @@ public final class EmitterBuilder {
   /** Has rules wait for this bridge on every type, as they do for one that declares none. */
   public EmitterBuilder mayRelayAnyType() {
     mayRelayAnyType = true;
+    return this;
+  }
+
+  // With this, a host that is lost makes no gap, so rules that never forget stay conclusive. It is
+  // off because each action then waits for a commit, and stops while the cluster is down. Turn it
+  // on for events that are rare or costly enough for that. See journal/pods-that-die.md.
+  /**
+   * Promises that the application does what an event says only after a {@link Emitter#flush} has
+   * given another answer than {@link Delivery#PENDING}. Its silence and its death are then no gap.
+   */
+  public EmitterBuilder actsOnceAccepted() {
+    actsOnceAccepted = true;
     return this;
   }
 
@@ -242,9 +255,10 @@ public final class EmitterBuilder {
   }
 
   private SourceKind kind() {
+    require(!(actsOnceAccepted && ownTimes), "actsOnceAccepted() does not go with own times");
     if (!ownTimes || isRecording) {
       require(!mayRelayAnyType, "mayRelayAnyType() goes with ownTimes()");
-      return SourceKind.PLAIN;
+      return actsOnceAccepted ? SourceKind.ACTS_ONCE_ACCEPTED : SourceKind.PLAIN;
     }
     return mayRelayAnyType || types.isEmpty() ? SourceKind.BRIDGE_OF_ANY_TYPE : SourceKind.BRIDGE;
   }

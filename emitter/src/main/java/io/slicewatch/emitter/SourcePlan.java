@@ -64,7 +64,7 @@ record SourcePlan(
     return new SourcePlan(
         sender,
         name,
-        kind == SourceKind.PLAIN ? kind : SourceKind.BESIDE_BRIDGE,
+        kind.hasHomeLane() ? SourceKind.BESIDE_BRIDGE : kind,
         List.of(type),
         ownTimes,
         ownErrorNs,

@@ -76,5 +76,6 @@ record LaneHead(
       @Nullable List<EventSchema> logged,
       @JsonInclude(Include.NON_DEFAULT) boolean paused,
       @JsonInclude(Include.NON_DEFAULT) boolean backWithoutNews,
+      @JsonInclude(Include.NON_DEFAULT) boolean actsOnceAccepted,
       @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
 }

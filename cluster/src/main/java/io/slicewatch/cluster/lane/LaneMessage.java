@@ -2,7 +2,6 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.wire.SourceInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,13 +22,19 @@ public interface LaneMessage extends Message {
    * @param names the sources to retire
    * @param liveHosts if given, the sources on all other hosts are retired too, but none whose host
    *     is not known
+   * @param goneHosts so are the sources on these, except bridges, whose events go on without them
    */
-  record Retire(Set<String> names, @Nullable Set<String> liveHosts) implements LaneMessage {
-    boolean chooses(SourceInfo source) {
-      return names.contains(source.name())
-          || (liveHosts != null
-              && !source.host().equals(Posts.HOST)
-              && !liveHosts.contains(source.host()));
+  record Retire(Set<String> names, @Nullable Set<String> liveHosts, Set<String> goneHosts)
+      implements LaneMessage {
+    public Retire(Set<String> names, @Nullable Set<String> liveHosts) {
+      this(names, liveHosts, Set.of());
+    }
+
+    boolean chooses(Source source) {
+      String host = source.info.host();
+      return names.contains(source.info.name())
+          || (goneHosts.contains(host) && source.countsBack())
+          || (liveHosts != null && !host.equals(Posts.HOST) && !liveHosts.contains(host));
     }
   }
 

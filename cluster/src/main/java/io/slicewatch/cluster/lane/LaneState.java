@@ -389,6 +389,7 @@ final class LaneState implements RecordSink {
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
       case Note.BackWithoutNews back -> source(back.ref()).isBackWithoutNews = back.isSo();
+      case Note.ActsOnceAccepted acts -> source(acts.ref()).actsOnceAccepted = true;
       case Note.Paused paused -> source(paused.ref()).isPaused = paused.isPaused();
       case Note.AwaitedOnAll all -> source(all.ref()).allTypes = all.types();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
@@ -501,6 +502,7 @@ final class LaneState implements RecordSink {
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
               s.isPaused,
               s.isBackWithoutNews,
+              s.actsOnceAccepted,
               s.allTypes));
     }
     return new LaneHead(
@@ -576,6 +578,7 @@ final class LaneState implements RecordSink {
       source.bookmark = s.bookmark();
       source.isPaused = s.paused();
       source.isBackWithoutNews = s.backWithoutNews();
+      source.actsOnceAccepted = s.actsOnceAccepted();
       source.allTypes = s.allTypes();
       source.firstSequence = s.first();
       source.nextSequence = s.next();

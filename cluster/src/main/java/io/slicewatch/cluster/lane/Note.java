@@ -42,7 +42,8 @@ sealed interface Note {
           Paused.class,
           AwaitedOnAll.class,
           SenderDelay.class,
-          BackWithoutNews.class);
+          BackWithoutNews.class,
+          ActsOnceAccepted.class);
 
   /**
    * A source's first contact.
@@ -175,6 +176,9 @@ sealed interface Note {
 
   /** Whether a source that was retired has said hello again, but has sent no frame since. */
   record BackWithoutNews(int ref, boolean isSo) implements Note {}
+
+  /** The source's silence and its death are no gap. */
+  record ActsOnceAccepted(int ref) implements Note {}
 
   /** Whether a bridge waits for a successor. See {@link Bridges}. */
   record Paused(int ref, boolean isPaused) implements Note {}

@@ -19,7 +19,6 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -307,8 +306,7 @@ final class Primary implements ClientListener {
 
   /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
   Reply.@Nullable Move redirect(Request.Hello hello) {
-    if (hello.kind() == SourceKind.PLAIN
-        || draft.state().find(hello.source(), hello.visit()) != null) {
+    if (!hello.kind().hasHomeLane() || draft.state().find(hello.source(), hello.visit()) != null) {
       return null;
     }
     int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();

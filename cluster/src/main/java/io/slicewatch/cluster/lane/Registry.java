@@ -81,6 +81,9 @@ final class Registry {
     Source source = open(hello, draft.state().nextRef(), nowNs);
     watch.heard(source);
     source.kind = hello.kind();
+    if (source.kind == SourceKind.ACTS_ONCE_ACCEPTED && !source.actsOnceAccepted) {
+      draft.note(new Note.ActsOnceAccepted(source.ref()));
+    }
     if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
       bridges.awaitOnAll(source);
     }
@@ -222,7 +225,7 @@ final class Registry {
     List<String> retired = new ArrayList<>();
     List<String> alive = new ArrayList<>();
     for (Source source : draft.state().sources()) {
-      if (source.ended() || !request.chooses(source.info)) {
+      if (source.ended() || !request.chooses(source)) {
         continue;
       }
       if (source.holdsFrontier && watch.silentForNs(source) < MIN_SILENCE_TO_RETIRE_NS) {

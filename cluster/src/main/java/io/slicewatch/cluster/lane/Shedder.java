@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.wire.SourceKind;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -106,7 +105,7 @@ final class Shedder {
 
   private boolean canMove(Source source) {
     return source.session != null
-        && source.kind == SourceKind.PLAIN
+        && !source.kind.hasHomeLane()
         && source.phase == Note.Phase.WATCHED
         && (source.visit == 0 || clock.nowNs() - source.greetedNs > SETTLING_NS);
   }

@@ -52,6 +52,9 @@ final class Source {
   /** See {@link Note.BackWithoutNews}. */
   boolean isBackWithoutNews;
 
+  /** See {@link SourceKind#ACTS_ONCE_ACCEPTED}. */
+  boolean actsOnceAccepted;
+
   /** Whether it is a bridge that waits for a successor. */
   boolean isPaused;
 

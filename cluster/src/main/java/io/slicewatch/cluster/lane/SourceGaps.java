@@ -95,9 +95,15 @@ final class SourceGaps {
     }
   }
 
-  /** Opens a gap after a silent source's last promise. */
+  /**
+   * Opens a gap after a silent source's last promise, or retires one that can have lost nothing.
+   */
   void open(Source source) {
-    open(source, source.promiseNs + 1);
+    if (source.actsOnceAccepted) {
+      end(source, Note.Phase.RETIRED);
+    } else {
+      open(source, source.promiseNs + 1);
+    }
   }
 
   private void open(Source source, long fromNs) {
@@ -267,7 +273,9 @@ final class SourceGaps {
     long untilNs = Math.max(clock.nowNs(), commonNs());
     List<String> types = source.awaitedTypes();
     if (!source.hasOpenGap()) {
-      unknownTail(source);
+      if (!source.actsOnceAccepted) {
+        unknownTail(source);
+      }
     } else if (leave(source)) {
       pool.forgetSilencesIn(source.gapId);
       endedSilences.add(source.gapId);

@@ -106,6 +106,8 @@ public final class Adopter {
     for (Path root : spools.rootsToScan()) {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
     }
+    // In a root that several users share, the others' folders are for the host's agent.
+    folders.removeIf(folder -> !Files.isReadable(folder));
     return folders;
   }
 

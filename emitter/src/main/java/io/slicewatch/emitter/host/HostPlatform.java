@@ -5,7 +5,6 @@ import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The platform of a real process. */
 final class HostPlatform implements Platform {
-  private static final String HOST_NAME = findHostName();
-
   /** Incarnations must differ between processes that start alike, such as from one snapshot. */
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -37,17 +34,6 @@ final class HostPlatform implements Platform {
     this.spools = spools;
     this.credentials = credentials;
     this.nodesUser = nodesUser;
-  }
-
-  private static String findHostName() {
-    try {
-      Path kernel = Path.of("/proc/sys/kernel/hostname");
-      return Files.exists(kernel)
-          ? Files.readString(kernel).strip()
-          : InetAddress.getLocalHost().getHostName();
-    } catch (IOException e) {
-      return "unknown";
-    }
   }
 
   @Override
@@ -82,7 +68,7 @@ final class HostPlatform implements Platform {
 
   @Override
   public String hostName() {
-    return HOST_NAME;
+    return SourceHost.OF_PROCESS;
   }
 
   @Override

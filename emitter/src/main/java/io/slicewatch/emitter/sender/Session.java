@@ -10,7 +10,6 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.WireException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -487,7 +486,7 @@ public final class Session extends Party {
 
   /** The lane that it tried has not opened this bridge, and names the one that will. */
   private void onRedirect(int lane) {
-    if (spool.kind() != SourceKind.PLAIN && lane != spool.lane() && lane <= Visits.MAX_LANE) {
+    if (spool.kind().hasHomeLane() && lane != spool.lane() && lane <= Visits.MAX_LANE) {
       disconnect();
       spool.bind(sender.clusterId(), lane);
       connect();

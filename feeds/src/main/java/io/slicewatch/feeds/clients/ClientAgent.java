@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the Python and Node emitters of one user on one host. It relays each one's log, and tells
+ * Serves the Python, Node and Go emitters of one spool folder. It relays each one's log, and tells
  * them all how far the cluster's time is from the monotonic clock.
  *
  * <p>It keeps only its last reading of the clock, and marks in the emitters' folders. While it is
@@ -31,6 +32,8 @@ public final class ClientAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ClientAgent.class);
   private static final Duration SCAN_EVERY = Duration.ofMillis(40);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+  private static final String CLIENTS = "clients";
+  private static final int SHARED_MODE = 01777;
   private static final int COPIES_AND_SLACK = 32;
   private static final int LEAST_SHARE_BYTES = 4 << 10;
   private static final int MOST_SHARE_BYTES = 2 << 20;
@@ -57,7 +60,7 @@ public final class ClientAgent {
     this.out = out;
     Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
     Path root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
-    this.folder = root.resolve("clients");
+    this.folder = root.resolve(CLIENTS);
     this.clock = new ClockFiles(root.resolve("reading"), folder.resolve("clock"));
     createFolder();
     if (spoolDirectory == null
@@ -65,6 +68,13 @@ public final class ClientAgent {
       throw new IOException(root + " belongs to another user. Set SLICEWATCH_SPOOL_DIR");
     }
     this.duty = new Duty(root.resolve("agents"));
+  }
+
+  /** Lets every user make spools in a folder, and remove only their own, as in {@code /tmp}. */
+  public static void openToAllUsers(Path spoolDirectory) throws IOException {
+    for (Path each : List.of(spoolDirectory, spoolDirectory.resolve(CLIENTS))) {
+      Files.setAttribute(Files.createDirectories(each), "unix:mode", SHARED_MODE, NOFOLLOW_LINKS);
+    }
   }
 
   private void createFolder() throws IOException {

@@ -2,14 +2,13 @@ package io.slicewatch.feeds.clients;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.emitter.host.SourceHost;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientRelay {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRelay.class);
-  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   /** How wrong a host's wall clock is taken to be, where nothing else dates a loss. */
   private static final long WALL_CLOCK_ERROR_NS = Duration.ofSeconds(2).toNanos();
@@ -39,7 +37,6 @@ final class ClientRelay {
   private final Newcomers newcomers;
   private final IntSupplier shareBytes;
   private final ClientFolder.Header header;
-  private final String host;
 
   /** A host's sources can wait in a newcomer's place only in their own lane. */
   private final @Nullable String home;
@@ -81,7 +78,6 @@ final class ClientRelay {
     this.times = times;
     this.newcomers = newcomers;
     this.shareBytes = shareBytes;
-    this.host = Files.readString(HOST_NAME).strip();
     this.home = header.isInHostsLane() ? header.boot() : null;
     this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
     // If an earlier agent got further, the cluster answers with its position.
@@ -242,7 +238,8 @@ final class ClientRelay {
     long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
     List<String> types =
         Stream.concat(header.events().stream(), folder.markedTypes().stream()).distinct().toList();
-    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null, home, null);
+    return new RelayedLog(
+        header.source(), incarnation, types, null, 0, SourceHost.OF_PROCESS, null, home, null);
   }
 
   /** Returns whether the cluster is at the batch's end. */

@@ -6,6 +6,7 @@ import io.slicewatch.emitter.sender.ClockReadings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockFiles {
   private static final long READING_EVERY_NS = 400_000_000;
+
+  /** Agents in two containers may have the same process ID. */
+  private static final String DRAFT_SUFFIX = "." + UUID.randomUUID();
 
   private final Path readingFile;
   private final Path offsetFile;
@@ -66,7 +70,7 @@ final class ClockFiles {
   }
 
   private static void replace(Path file, String text) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
+    Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
     Files.move(Files.writeString(draft, text), file, ATOMIC_MOVE);
   }
 }

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists sources, retires the dead ones, and lists and dismisses gaps. */
 final class SourceRoutes {
-  record Retire(@Nullable Set<String> names, @Nullable Set<String> liveHosts) {}
+  record Retire(
+      @Nullable Set<String> names,
+      @Nullable Set<String> liveHosts,
+      @Nullable Set<String> goneHosts) {}
 
   record Dismiss(@Nullable String gap, boolean all) {}
 
@@ -36,14 +39,18 @@ final class SourceRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.read("/v1/sources", _ -> list()),
+        Route.read("/v1/sources", call -> list(call.parameter("only"))),
         Route.admin("/v1/sources/retire", call -> retire(call.json(Retire.class))),
         Route.read("/v1/gaps", _ -> Answer.json(gaps.read())),
         Route.admin("/v1/gaps/dismiss", call -> dismiss(call.json(Dismiss.class))));
   }
 
-  private Answer list() {
-    List<LaneStatus> lanes = cluster.askLanes(new LaneMessage.Query(true), LaneStatus.class);
+  private Answer list(@Nullable String only) {
+    if (only != null && !only.equals("behind")) {
+      throw HttpFailure.badRequest("only=behind is the one filter");
+    }
+    List<LaneStatus> lanes =
+        cluster.askLanes(new LaneMessage.Query(only == null), LaneStatus.class);
     return Answer.json(
         Map.of("sources", SourceView.of(lanes, RulesInForce.of(cluster.viewWithRules()))));
   }
@@ -51,13 +58,16 @@ final class SourceRoutes {
   private Answer retire(Retire retire) {
     Set<String> names = retire.names() == null ? Set.of() : retire.names();
     Set<String> liveHosts = retire.liveHosts();
-    if (liveHosts == null ? names.isEmpty() : liveHosts.isEmpty()) {
-      throw HttpFailure.badRequest("give \"names\", or \"live_hosts\" with at least one host");
+    Set<String> goneHosts = retire.goneHosts() == null ? Set.of() : retire.goneHosts();
+    if (liveHosts == null ? names.isEmpty() && goneHosts.isEmpty() : liveHosts.isEmpty()) {
+      throw HttpFailure.badRequest(
+          "give \"names\", \"gone_hosts\", or \"live_hosts\" with at least one host");
     }
     List<String> retired = new ArrayList<>();
     List<String> stillHeard = new ArrayList<>();
     for (LaneMessage.Retired lane :
-        cluster.askLanes(new LaneMessage.Retire(names, liveHosts), LaneMessage.Retired.class)) {
+        cluster.askLanes(
+            new LaneMessage.Retire(names, liveHosts, goneHosts), LaneMessage.Retired.class)) {
       retired.addAll(lane.retired());
       stillHeard.addAll(lane.stillHeard());
     }
