@@ -1,51 +1,55 @@
 # Prometheus alerting rules about Slicewatch itself. Scrape /metrics on every node.
+# Several clusters are told apart by their targets' labels: cluster, namespace or job.
 groups:
   - name: slicewatch
     rules:
       - alert: SlicewatchNodeDown
-        expr: max by (job) (slicewatch_members{state="down"}) > 0
+        expr: max by (cluster, namespace, job) (slicewatch_members{state="down"}) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes are down."
       - alert: SlicewatchUnreachable
-        expr: absent(slicewatch_ready == 1)
+        expr: >-
+          group by (cluster, namespace, job) (last_over_time(slicewatch_ready[1d]))
+          unless group by (cluster, namespace, job) (slicewatch_ready == 1)
+          or absent_over_time(slicewatch_ready[1d])
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "No node is ready, so no rule is being checked."
       - alert: SlicewatchNoLeader
-        expr: max by (job) (slicewatch_controller_has_leader) == 0
+        expr: max by (cluster, namespace, job) (slicewatch_controller_has_leader) == 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The controller has no leader, so the cluster cannot fail over."
       - alert: SlicewatchNeedsOperator
-        expr: max by (job) (slicewatch_waits{needs="operator"}) > 0
+        expr: max by (cluster, namespace, job) (slicewatch_waits{needs="operator"}) > 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The cluster waits for a decision. 'slicewatch status' names the command."
       - alert: SlicewatchCopyMissing
-        expr: max by (job) (slicewatch_waits{needs="time"}) > 0
+        expr: max by (cluster, namespace, job) (slicewatch_waits{needs="time"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Some data has had fewer than two copies for 10 minutes."
       - alert: SlicewatchRuleStalled
-        expr: max by (job, rule) (slicewatch_rule_lag_seconds) > 60
+        expr: max by (cluster, namespace, job, rule) (slicewatch_rule_lag_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} is {{ $value | humanizeDuration }} behind."
       - alert: SlicewatchSourceSilent
-        expr: sum by (job) (slicewatch_sources_behind{state="silent"}) > 0
+        expr: sum by (cluster, namespace, job) (slicewatch_sources_behind{state="silent"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} sources are silent, and their gaps are open. See 'slicewatch sources'."
       - alert: SlicewatchBackpressure
-        expr: max by (job, cause) (slicewatch_backpressure) > 0
+        expr: max by (cluster, namespace, job, cause) (slicewatch_backpressure) > 0
         for: 2m
         labels: {severity: page}
         annotations:
@@ -72,25 +76,25 @@ groups:
   - name: slicewatch-verdicts
     rules:
       - alert: SlicewatchRuleViolated
-        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind="violation"}[10m])) > 0
+        expr: max by (cluster, namespace, job, rule) (increase(slicewatch_verdicts_total{kind="violation"}[10m])) > 0
         for: 0m
         labels: {severity: ticket}
         annotations:
           summary: "Rule {{ $labels.rule }} was violated in the last 10 minutes. See 'slicewatch alerts'."
       - alert: SlicewatchRuleSuspected
-        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind="suspect"}[10m])) > 0
+        expr: max by (cluster, namespace, job, rule) (increase(slicewatch_verdicts_total{kind="suspect"}[10m])) > 0
         for: 0m
         labels: {severity: ticket}
         annotations:
           summary: "Rule {{ $labels.rule }} has failures that a gap or a race keeps from being proved."
       - alert: SlicewatchRuleInDoubt
-        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind=~"doubt|mass_loss"}[10m])) > 0
+        expr: max by (cluster, namespace, job, rule) (increase(slicewatch_verdicts_total{kind=~"doubt|mass_loss"}[10m])) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "Gaps have kept touching rule {{ $labels.rule }} for 30 minutes. See 'slicewatch gaps list'."
       - alert: SlicewatchRulesBlind
-        expr: max by (job) (slicewatch_blind_rules) > 0
+        expr: max by (cluster, namespace, job) (slicewatch_blind_rules) > 0
         for: 15m
         labels: {severity: page}
         annotations:

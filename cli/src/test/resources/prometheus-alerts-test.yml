@@ -17,3 +17,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="SlicewatchRulesBlind"}', value: 1}
           - {labels: '{alertname="SlicewatchRuleInDoubt"}', value: 1}
+  # One cluster of two vanishes after 5 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'slicewatch_ready{job="s", namespace="lost", instance="a"}', values: "1x5"}
+      - {series: 'slicewatch_ready{job="s", namespace="well", instance="b"}', values: "1x60"}
+    promql_expr_test:
+      - {expr: &lost 'count by (namespace) (ALERTS{alertname="SlicewatchUnreachable", alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: *lost, eval_time: 20m, exp_samples: [{labels: '{namespace="lost"}', value: 1}]}

@@ -1,11 +1,15 @@
 package io.slicewatch.cli;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.util.NetUtil;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.CredentialsFile;
 import io.slicewatch.emitter.host.Destination;
 import io.slicewatch.emitter.host.NodesUser;
+import io.slicewatch.server.EmptyNode;
 import io.slicewatch.server.api.CompactPage;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
@@ -34,8 +38,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
@@ -87,9 +93,33 @@ final class ClusterClient {
 
   private record Answer(int status, byte[] body, HttpURLConnection headers) {}
 
-  private record Login(String token, SSLSocketFactory sockets) {
-    Login(Credentials credentials) {
-      this(credentials.token(), credentials.sslContext().getSocketFactory());
+  /** Connections are used again only with the same factory, so one is kept for each token. */
+  private static final class Login {
+    private final Supplier<Credentials> source;
+    private Credentials credentials;
+    private SSLSocketFactory sockets;
+
+    Login(Supplier<Credentials> source) {
+      this.source = source;
+      this.credentials = source.get();
+      this.sockets = credentials.sslContext().getSocketFactory();
+    }
+
+    static Login following(Path file) {
+      var _ = readCredentials(file);
+      return new Login(new CredentialsFile(file)::current);
+    }
+
+    synchronized void sign(HttpsURLConnection connection) {
+      Credentials now = source.get();
+      if (!now.equals(credentials)) {
+        credentials = now;
+        sockets = now.sslContext().getSocketFactory();
+      }
+      connection.setSSLSocketFactory(sockets);
+      // Only the cluster's own certificate is trusted, and that proves more than a name does.
+      connection.setHostnameVerifier((_, _) -> true);
+      connection.setRequestProperty("Authorization", "Bearer " + now.token());
     }
   }
 
@@ -99,13 +129,17 @@ final class ClusterClient {
   private final @Nullable Login login;
   private final NodesUser nodesUser;
   private final Duration leastPatience;
+
+  /** Chooses among the addresses of a name. It is drawn again when one does not answer. */
+  private volatile int addressChoice;
+
   private volatile int current;
   private volatile boolean everAnswered;
 
   ClusterClient(List<String> endpoints, @Nullable Path credentials) {
     this(
         endpoints,
-        credentials == null ? null : new Login(readCredentials(credentials)),
+        credentials == null ? null : Login.following(credentials),
         PATIENCE_WITH_NO_NODE);
   }
 
@@ -125,10 +159,9 @@ final class ClusterClient {
 
   /** A client for a joining node, which signs its own token, and waits for the others to start. */
   static ClusterClient ofNode(List<String> endpoints, @Nullable ClusterKey key) throws IOException {
-    Login login =
-        key == null
-            ? null
-            : new Login(Credentials.parse(key.clientFile(ClusterKey.newToken(Role.ADMIN))));
+    Credentials own =
+        key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.ADMIN)));
+    Login login = own == null ? null : new Login(() -> own);
     return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
   }
 
@@ -180,6 +213,21 @@ final class ClusterClient {
     return saysOfItself(
         endpoint,
         answer -> answer.status() == 200 || errorIn(answer).endsWith(Reply.NodeView.DRAINED));
+  }
+
+  /** What a node says of itself to one that is about to found or join a cluster. */
+  Bootstrap.Peer probe(String endpoint) {
+    try {
+      Answer answer = once(endpoint, "GET", "/healthz", null, PROMPT_MS);
+      if (answer.status() == 200) {
+        return Bootstrap.Peer.MEMBER;
+      }
+      return errorIn(answer).equals(EmptyNode.ANSWER)
+          ? Bootstrap.Peer.EMPTY
+          : Bootstrap.Peer.UNKNOWN;
+    } catch (IOException noAnswer) {
+      return Bootstrap.Peer.UNKNOWN;
+    }
   }
 
   private boolean saysOfItself(String endpoint, Predicate<Answer> wanted) {
@@ -316,6 +364,7 @@ final class ClusterClient {
               "TLS failed. The node is not secured, or these credentials are another cluster's");
         } catch (IOException e) {
           anyListening |= e instanceof SocketTimeoutException;
+          addressChoice = ThreadLocalRandom.current().nextInt();
           problems.put(
               endpoint,
               e instanceof UnknownHostException ? "unknown host" : String.valueOf(e.getMessage()));
@@ -354,7 +403,11 @@ final class ClusterClient {
   private Answer once(
       String endpoint, String method, String path, byte @Nullable [] body, int timeoutMs)
       throws IOException {
-    HttpURLConnection connection = open(endpoint, path);
+    InetSocketAddress address = Destination.resolve(Destination.parse(endpoint), addressChoice);
+    if (address.isUnresolved()) {
+      throw new UnknownHostException(endpoint);
+    }
+    HttpURLConnection connection = open(address, path);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
     connection.setReadTimeout(timeoutMs);
     connection.setInstanceFollowRedirects(false);
@@ -373,7 +426,7 @@ final class ClusterClient {
     connection.connect();
     Runnable onSuccess;
     try {
-      onSuccess = admit(endpoint, path);
+      onSuccess = admit(address, path);
     } catch (IOException stranger) {
       connection.disconnect();
       throw stranger;
@@ -397,24 +450,22 @@ final class ClusterClient {
     }
   }
 
-  private Runnable admit(String endpoint, String path) throws IOException {
+  private Runnable admit(InetSocketAddress address, String path) throws IOException {
     if (login != null) {
       return () -> {};
     }
-    InetSocketAddress address = Destination.resolve(Destination.parse(endpoint));
     return path.equals(DestinationsCommand.ADD)
         ? nodesUser.admitForSecrets(address)
         : nodesUser.admit(address);
   }
 
-  private HttpURLConnection open(String endpoint, String path) throws IOException {
+  private HttpURLConnection open(InetSocketAddress address, String path) throws IOException {
+    String endpoint =
+        NetUtil.toSocketAddressString(address.getAddress().getHostAddress(), address.getPort());
     URL url = URI.create((login == null ? "http://" : "https://") + endpoint + path).toURL();
     HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
     if (login != null && connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(login.sockets());
-      // Only the cluster's own certificate is trusted, and that proves more than a name does.
-      secure.setHostnameVerifier((_, _) -> true);
-      secure.setRequestProperty("Authorization", "Bearer " + login.token());
+      login.sign(secure);
     }
     return connection;
   }

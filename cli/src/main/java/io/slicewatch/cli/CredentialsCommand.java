@@ -45,6 +45,11 @@ final class CredentialsCommand {
           @Nullable List<String> hosts)
       throws IOException {
     List<String> names = hosts == null ? List.of() : hosts;
+    if (names.stream().anyMatch(name -> name.contains("_"))) {
+      throw CommandFailure.badInput(
+          "a certificate cannot hold a name with an underscore. Leave it out: only browsers and"
+              + " curl check names, and they can use 'slicewatch'");
+    }
     if (!names.stream().allMatch(name -> name.matches("(\\*\\.)?[A-Za-z0-9.:-]+"))) {
       throw CommandFailure.badInput("--host takes names and addresses");
     }

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,6 +69,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // A pod's name may not resolve yet, and gets a new address at each start.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     // Left alone, an Error would exit with 1, which says that there was a violation.
     Thread.currentThread()
         .setUncaughtExceptionHandler((_, error) -> {

@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
     name = "node",
     description = {
       "Run one node in the foreground.",
-      "With only --data it runs as it last did. An empty folder needs --init or --join."
+      "With only --data it runs as it last did. An empty folder needs --init, --join or --bootstrap."
     },
     subcommands = {
       MemberCommands.Drain.class,
@@ -67,6 +67,13 @@ final class NodeCommand implements Callable<Integer> {
       names = "--init",
       description = "On an empty folder, start a new cluster. Give it once, to one node.")
   boolean init;
+
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Like --join, with one list of all the nodes for each of them. The first starts a new cluster only if every one answers and is empty.")
+  @Nullable String bootstrap;
 
   @Option(
       names = "--host",
@@ -144,6 +151,11 @@ final class NodeCommand implements Callable<Integer> {
       Node node;
       try {
         key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
+        if (bootstrap != null) {
+          boolean isEmpty = Membership.read(path) == null && StoredState.of(folder).isEmpty();
+          init = isEmpty && Bootstrap.shouldFound(ClusterOption.parse(bootstrap), settings, key);
+          join = init ? null : bootstrap;
+        }
         node = new Node(folder, settings, key);
       } catch (UnknownHostException e) {
         // Names may not resolve yet at boot, and a supervisor restarts after this status.
@@ -169,14 +181,17 @@ final class NodeCommand implements Callable<Integer> {
     if (init && join != null) {
       throw CommandFailure.badInput("give --init or --join, not both");
     }
+    if (bootstrap != null && (init || join != null)) {
+      throw CommandFailure.badInput("--bootstrap takes the place of --init and --join");
+    }
     if (local == null && init && member) {
       throw CommandFailure.badInput(path + " is a member of a cluster already. Leave out --init");
     }
-    if (local == null && !init && join == null && !member) {
+    if (local == null && !init && join == null && bootstrap == null && !member) {
       throw CommandFailure.badInput(
           path + " holds no node. Give --join HOST:PORT to join a cluster, or --init to start one");
     }
-    if (!foundingOptions.arguments().isEmpty() && !init) {
+    if (!foundingOptions.arguments().isEmpty() && !init && bootstrap == null) {
       throw CommandFailure.badInput(
           "--source-wait, --keep-verdicts, --lanes and --shards go with --init");
     }

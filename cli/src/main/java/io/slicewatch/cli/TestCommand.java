@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -75,10 +76,10 @@ final class TestCommand implements Callable<Integer> {
     for (Path path : paths) {
       if (Files.isDirectory(path)) {
         try (Stream<Path> inside = Files.list(path)) {
-          inside.filter(file -> file.toString().endsWith(TESTS)).sorted().forEach(tests::add);
+          inside.filter(TestCommand::isTests).sorted().forEach(tests::add);
         }
       } else {
-        (path.toString().endsWith(TESTS) ? tests : rules).add(path);
+        (isTests(path) ? tests : rules).add(path);
       }
     }
     Map<List<Path>, List<Path>> suites = new LinkedHashMap<>();
@@ -93,8 +94,12 @@ final class TestCommand implements Callable<Integer> {
     return suites;
   }
 
+  private static boolean isTests(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(TESTS);
+  }
+
   private static Path sibling(Path file, String extension) {
-    return Path.of(file.toString().replaceFirst("\\.(rules|tests)$", "") + extension);
+    return Path.of(file.toString().replaceFirst("(?i)\\.(rules|tests)$", "") + extension);
   }
 
   private void run(RuleSet rules, List<Path> testFiles) throws IOException {

@@ -10,7 +10,7 @@ import picocli.CommandLine;
 
 /** Reads the sizes and durations that options take. */
 final class Units {
-  private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,6})([mg])(i?b)?");
+  private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,6})([mg])i?b?");
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,4})(ms|s|m|h|d)?");
 
   private Units() {}

@@ -63,6 +63,17 @@ public final class Node {
    */
   public Node(DataFolder folder, NodeSettings settings, @Nullable ClusterKey key)
       throws IOException {
+    InetSocketAddress address = listenAddress(settings, key);
+    this.folder = folder;
+    this.settings = settings;
+    this.guard = key == null ? null : new Guard(key);
+    this.port =
+        new Port(address, settings.asMember(0, folder.path()).cores(), maxConnections(key != null));
+  }
+
+  /** Refuses an address that would be unsafe without credentials. */
+  static InetSocketAddress listenAddress(NodeSettings settings, @Nullable ClusterKey key)
+      throws IOException {
     InetSocketAddress address = settings.listenAddress();
     if (key == null && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(
@@ -74,11 +85,7 @@ public final class Node {
       throw new IllegalArgumentException(
           "this system does not say which user owns a connection, so the node needs --credentials");
     }
-    this.folder = folder;
-    this.settings = settings;
-    this.guard = key == null ? null : new Guard(key);
-    this.port =
-        new Port(address, settings.asMember(0, folder.path()).cores(), maxConnections(key != null));
+    return address;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.slicewatch.traces;
 import static io.slicewatch.traces.JsonText.UNUSUAL;
 
 import io.slicewatch.traces.Members.Kind;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonScanner extends Format.Scanner {
   private static final int MAX_DEPTH = 32;
+  private static final byte[] TOMBSTONE = {'n', 'u', 'l', 'l'};
 
   private final Members line;
   private final boolean oneLineEach;
@@ -27,11 +29,21 @@ final class JsonScanner extends Format.Scanner {
     this.oneLineEach = oneLineEach;
   }
 
+  /** Whether the rest of the line is {@code null}, as a Kafka export gives a deletion. */
+  private boolean isTombstone() {
+    int after = at + TOMBSTONE.length;
+    return after <= end
+        && Arrays.equals(bytes, at, after, TOMBSTONE, 0, TOMBSTONE.length)
+        && (after == end || bytes[after] == '\n' || bytes[after] == '\r');
+  }
+
   @Override
   boolean next() {
     while (at < end && bytes[at] != '{') {
       if (bytes[at] == '\n') {
         lines++;
+      } else if (oneLineEach && isTombstone()) {
+        at += TOMBSTONE.length - 1;
       } else if (bytes[at] != ' ' && bytes[at] != '\r' && bytes[at] != '\t') {
         recordLine = lines;
         throw new TraceException("expected a JSON object, which starts with '{'");

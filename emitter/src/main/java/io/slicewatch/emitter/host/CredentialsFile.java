@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 
 /** Credentials that follow their file, so that a token can be replaced without a restart. */
-final class CredentialsFile {
+public final class CredentialsFile {
   private static final long CHECK_EVERY_NS = 1_000_000_000;
 
   private final Path file;
@@ -16,7 +16,7 @@ final class CredentialsFile {
   private FileTime modified;
   private long checkedNs = System.nanoTime();
 
-  CredentialsFile(Path file) {
+  public CredentialsFile(Path file) {
     this.file = file;
     try {
       modified = Files.getLastModifiedTime(file);
@@ -26,7 +26,7 @@ final class CredentialsFile {
     }
   }
 
-  Credentials current() {
+  public synchronized Credentials current() {
     if (System.nanoTime() - checkedNs > CHECK_EVERY_NS) {
       checkedNs = System.nanoTime();
       try {

@@ -1,10 +1,14 @@
 package io.slicewatch.emitter.host;
 
 import io.slicewatch.emitter.Credentials;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +53,27 @@ public record Destination(
     return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
   }
 
+  /** Gives any one of a name's addresses, so that a dead one cannot keep a client out. */
   public static InetSocketAddress resolve(InetSocketAddress name) {
-    return new InetSocketAddress(name.getHostString(), name.getPort());
+    return resolve(name, ThreadLocalRandom.current().nextInt());
+  }
+
+  /**
+   * Gives the one of a name's addresses that a number chooses, or an unresolved address. It keeps to the family that
+   * the resolver prefers, since a node listens on only one address of {@code localhost}.
+   */
+  public static InetSocketAddress resolve(InetSocketAddress name, int choice) {
+    try {
+      InetAddress[] all = InetAddress.getAllByName(name.getHostString());
+      List<InetAddress> choices =
+          Arrays.stream(all)
+              .filter(each -> each.getClass() == all[0].getClass())
+              .sorted(Comparator.comparing(InetAddress::getHostAddress))
+              .toList();
+      return new InetSocketAddress(
+          choices.get(Math.floorMod(choice, choices.size())), name.getPort());
+    } catch (UnknownHostException notYet) {
+      return InetSocketAddress.createUnresolved(name.getHostString(), name.getPort());
+    }
   }
 }

@@ -107,7 +107,9 @@ final class Alertmanager implements Receiver {
     List<URI> urls =
         destination.urls().stream()
             .map(url ->
-                URI.create(url.toString().replaceFirst("/*(/api/v2/alerts)?$", "/api/v2/alerts")))
+                URI.create(
+                    url.toString()
+                        .replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/alerts")))
             .toList();
     this.poster = new Poster(urls, destination.authorization());
   }

@@ -158,14 +158,18 @@ public final class DestinationRoutes {
 
   private static URI parse(String text) {
     try {
-      URI url = new URI(String.valueOf(text));
+      URI given = new URI(String.valueOf(text));
+      URI url = UnderscoredHosts.withHyphens(given);
+      require(
+          url.equals(given) || !"https".equals(url.getScheme()),
+          "TLS does not allow an underscore in a host's name. Use another of its names");
       require(
           url.getHost() != null
               && url.getPort() <= 65_535
               && String.valueOf(url.getScheme()).matches("https?"),
           "a URL must start with http:// or https:// and a host");
       require(url.getUserInfo() == null, "give a password as the authorization, not in the URL");
-      return url;
+      return given;
     } catch (URISyntaxException e) {
       throw HttpFailure.badRequest("a URL is malformed: " + e.getReason());
     }

@@ -1,6 +1,7 @@
 package io.slicewatch.server.delivery;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 
 /** A request that no URL of a destination accepted. Its message holds no secret. */
@@ -20,9 +21,17 @@ final class PostFailure extends IOException {
   /** An HTTP status, or one of the constants. */
   final int status;
 
+  /** How long the receiver asked to be left alone. */
+  final Duration retryAfter;
+
   PostFailure(String message, int status) {
+    this(message, status, Duration.ZERO);
+  }
+
+  PostFailure(String message, int status, Duration retryAfter) {
     super(message);
     this.status = status;
+    this.retryAfter = retryAfter;
   }
 
   /** Whether the receiver blames the request, so that the same one is unlikely to pass later. */

@@ -44,6 +44,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   static final String EVENTS_PATH = "/v1/events";
 
   private static final long PATIENCE_SECONDS = 60;
+
+  /** Load balancers keep idle connections for up to 600 s, and must be the ones to close them. */
+  private static final long IDLE_SECONDS = 620;
+
   private static final int MAX_PARAMETERS = 64;
 
   /** With any of these, the events of a post do not count as happening when it began to arrive. */
@@ -91,7 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    restartTimeout();
+    restartTimeout(PATIENCE_SECONDS);
   }
 
   @Override
@@ -136,7 +140,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest head) {
-    restartTimeout();
+    restartTimeout(PATIENCE_SECONDS);
     request = head;
     route = null;
     refusal = null;
@@ -301,7 +305,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
-    restartTimeout();
+    restartTimeout(PATIENCE_SECONDS);
     incoming.answered();
     ChannelFuture written = channel.writeAndFlush(response);
     if (!written.isDone()) {
@@ -310,6 +314,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Sockets.when(
         written,
         whole -> {
+          if (whole && keepAlive) {
+            restartTimeout(IDLE_SECONDS);
+          }
           endLease();
           budget.transfers.release(closer);
           budget.connections.release(closer);
@@ -371,9 +378,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return response;
   }
 
-  private void restartTimeout() {
+  private void restartTimeout(long seconds) {
     cancelTimeout();
-    timeout = channel.eventLoop().schedule(() -> Sockets.abort(channel), PATIENCE_SECONDS, SECONDS);
+    timeout = channel.eventLoop().schedule(() -> Sockets.abort(channel), seconds, SECONDS);
   }
 
   private void cancelTimeout() {

@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A thread that serves sockets, timers and tasks.
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * serves dozens of frames, and senders have nobody to wake. A quiet loop answers at once.
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
-  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final boolean EPOLL = loadEpoll();
   private static final long PACE_NS = 10_000_000;
   private static final long WINDOW_NS = 100_000_000;
   private static final int BUSY_FRAMES_PER_WINDOW = 100;
@@ -67,6 +68,16 @@ public final class IoLoop extends SingleThreadIoEventLoop {
         .addListener(_ ->
             Stream.of(readBuffer, writeBuffer, decryptedBuffer, encryptedBuffer)
                 .forEach(ReferenceCountUtil::release));
+  }
+
+  private static boolean loadEpoll() {
+    if (!Epoll.isAvailable()) {
+      LoggerFactory.getLogger(IoLoop.class)
+          .warn(
+              "Native sockets cannot be loaded, so links may take a minute to heal after a cut: {}",
+              String.valueOf(Epoll.unavailabilityCause()));
+    }
+    return Epoll.isAvailable();
   }
 
   public static IoLoop of(Channel channel) {

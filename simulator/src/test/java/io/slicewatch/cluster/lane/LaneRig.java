@@ -194,12 +194,16 @@ final class LaneRig implements Log {
   }
 
   Sender sender(String name, String type, long earliestNs) {
-    return new Sender(name, type, earliestNs, true);
+    return new Sender(name, type, earliestNs, true, SourceKind.PLAIN);
   }
 
   /** A source that stamps its events with what it takes for the cluster's time. */
   Sender clockedSender(String name, String type) {
-    return new Sender(name, type, nowNs(), false);
+    return clockedSender(name, type, SourceKind.PLAIN);
+  }
+
+  Sender clockedSender(String name, String type, SourceKind kind) {
+    return new Sender(name, type, nowNs(), false, kind);
   }
 
   private Lane newLane() {
@@ -311,12 +315,14 @@ final class LaneRig implements Log {
   final class Sender implements FakeConnection.Handler {
     final List<Reply> replies = new ArrayList<>();
     private final SourceInfo info;
+    private final SourceKind kind;
     private FakeConnection connection;
     long errorNs;
     private long acknowledged;
     private boolean v2;
 
-    private Sender(String name, String type, long earliestNs, boolean ownTimes) {
+    private Sender(String name, String type, long earliestNs, boolean ownTimes, SourceKind kind) {
+      this.kind = kind;
       EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
       info = new SourceInfo(name, 1, name + "-host", 1, ownTimes, List.of(schema));
       connection = open(earliestNs);
@@ -343,9 +349,7 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(
-          new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, SourceKind.PLAIN, v2)
-              .encode());
+      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, kind, v2).encode());
       return opened;
     }
 
