@@ -166,7 +166,10 @@ final class EventDecoder {
       return new TraceException(1, name, line.kind(member) == Kind.NULL ? "is null" : "is empty");
     }
     if (line.count == 1 && line.kind(0) == Kind.ARRAY) {
-      return new TraceException(1, name, "is missing. If '" + line.name(0) + "' holds the events, take them out: jq -c '.[][]'");
+      return new TraceException(
+          1,
+          name,
+          "is missing. If '" + line.name(0) + "' holds the events, take them out: jq -c '.[][]'");
     }
     List<String> unknown = new ArrayList<>();
     for (int other = 0; other < line.count; other++) {

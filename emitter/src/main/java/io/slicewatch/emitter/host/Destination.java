@@ -59,8 +59,9 @@ public record Destination(
   }
 
   /**
-   * Gives the one of a name's addresses that a number chooses, or an unresolved address. It keeps to the family that
-   * the resolver prefers, since a node listens on only one address of {@code localhost}.
+   * Gives the one of a name's addresses that a number chooses, or an unresolved address. It keeps
+   * to the family that the resolver prefers, since a node listens on only one address of {@code
+   * localhost}.
    */
   public static InetSocketAddress resolve(InetSocketAddress name, int choice) {
     try {

@@ -1,0 +1,115 @@
+{{- $labels := include "slicewatch.labels" (list . "node") }}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  clusterIP: None
+  # Nodes must find each other before any can be ready.
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports: [{name: https, port: {{ .Values.node.port }}}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+{{- range $set, $zone := include "slicewatch.sets" . | fromYaml }}
+{{- with $ }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $set }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}
+  replicas: {{ .Values.node.replicas }}
+  # No node is ready until the others run.
+  podManagementPolicy: Parallel
+  minReadySeconds: {{ .Values.node.minReadySeconds }}
+  {{- if $zone }}
+  # Each zone would otherwise restart a node at the same moment.
+  updateStrategy: {type: OnDelete}
+  {{- end }}
+  selector:
+    matchLabels:
+      {{- $labels | nindent 6 }}
+      slicewatch.io/set: {{ quote $set }}
+  template:
+    metadata:
+      labels:
+        {{- $labels | nindent 8 }}
+        slicewatch.io/set: {{ quote $set }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      {{- include "slicewatch.unprivilegedPod" . | nindent 6 }}
+      nodeSelector: {{ merge (ternary (dict "topology.kubernetes.io/zone" $zone) dict (ne $zone "")) .Values.node.nodeSelector | toJson }}
+      tolerations: {{ toJson .Values.node.tolerations }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- $labels | nindent 18 }}
+      containers:
+        - name: node
+          {{- include "slicewatch.image" . | nindent 10 }}
+          args:
+            - node
+            - --data=/data/node
+            - --host=$(POD_NAME).{{ include "slicewatch.domain" . }}
+            - --port={{ .Values.node.port }}
+            - --bind=$(POD_IP)
+            - --machine=$(MACHINE)
+            - --cores={{ .Values.node.cores }}
+            - --memory={{ .Values.node.memory }}
+            - --credentials=/etc/slicewatch/node.credentials
+            - --bootstrap={{ include "slicewatch.nodes" . }}
+            {{- range .Values.node.args }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            {{- if $zone }}
+            - {name: MACHINE, value: {{ quote $zone }}}
+            {{- else }}
+            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- end }}
+          ports: [{name: https, containerPort: {{ .Values.node.port }}}]
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          # /healthz fails while a node waits for the others, and a restart would not help.
+          livenessProbe:
+            tcpSocket: {port: https}
+            periodSeconds: 10
+            failureThreshold: 12
+          resources:
+            requests: {cpu: {{ quote .Values.node.cores }}, memory: {{ .Values.node.memory }}}
+            limits: {memory: {{ .Values.node.memory }}}
+          {{- include "slicewatch.unprivilegedContainer" . | nindent 10 }}
+          volumeMounts:
+            {{- include "slicewatch.mounts" . | nindent 12 }}
+            - {name: data, mountPath: /data}
+      volumes: {{- include "slicewatch.volumes" (list . "node.credentials") | nindent 8 }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.node.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources: {requests: {storage: {{ .Values.node.storage }}}}
+{{- end }}
+{{- end }}

@@ -1,0 +1,39 @@
+# Required: the image that deploy/image builds, in your registry.
+image: ""
+imagePullSecrets: []
+
+# Required: a name for this Kubernetes cluster, which starts every SLICEWATCH_PLACE in it. No other
+# Kubernetes cluster that sends to the same Slicewatch may have it.
+kubernetesName: ""
+
+# The Secret with the files of `slicewatch credentials create`. Each pod sees only its own.
+secret: slicewatch
+
+node:
+  # How many in all, or in each zone if there are zones.
+  replicas: 3
+  # Values of the label topology.kubernetes.io/zone. Give three or more, or none.
+  zones: []
+  cores: 2
+  memory: 4Gi
+  storage: 50Gi
+  storageClass: ""
+  port: 7400
+  # More options, such as --source-wait=60s.
+  args: []
+  # How long a restarted node must be ready before a rolling update stops the next.
+  minReadySeconds: 60
+  nodeSelector: {}
+  tolerations: []
+
+agent:
+  enabled: true
+  # On each host, in memory. Applications mount its folder `spools`.
+  hostPath: /run/slicewatch
+  memory: 512Mi
+  tolerations: [{operator: Exists}]
+
+reaper:
+  enabled: true
+  replicas: 2
+  memory: 512Mi
