@@ -15,6 +15,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | The disk may be an old copy | `node vouch --restored` | A needless gap |
 | Times are in this zone | `--zone` | They shift by hours |
 | Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |
+| The application acts only once the cluster has answered | `actsOnceAccepted()` | A lost host gives false violations |
 | The node shares its machine | `--cores`, `--memory` | Some of the machine lies idle |
 
 `error_ms` is 50 unless the client states another. It was 0, which kept a post's verdicts equal to those of `check` on the same lines, and made 5 ms of skew a false violation ([W15](bugs/W15-own-times-counted-as-exact.md)).

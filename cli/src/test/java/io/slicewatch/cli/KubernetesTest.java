@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.nio.file.StandardCopyOption;
 import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,11 +196,12 @@ class KubernetesTest {
 
   @Test
   @Order(4)
-  void theHostsAgentSendsWhatDeadPodsLeft() throws IOException {
+  void theHostsAgentTakesANewTokenAndSendsWhatDeadPodsLeft() throws IOException {
     PodSpec spec =
         api.apps().daemonSets().withName("sw-agent").require().getSpec().getTemplate().getSpec();
     Process agent = children.start(pods.process(spec, "agent", "worker", "127.0.1.9"));
     children.awaitOutput(agent, "serving");
+    replaceToken(pods.volume("agent", "credentials").resolve("emit.credentials"));
     Path spools = folder.resolve("spools");
     Process java = startJavaPod("java", "test/worker", spools);
     ProcessBuilder python =
@@ -251,6 +253,17 @@ class KubernetesTest {
     children.awaitOutput(first, "listens on");
     assertThat(Files.readString(pods.volume("sw-0", "data").resolve("node/membership")))
         .contains(cluster);
+  }
+
+  /** Gives a pod a new token, as a changed Secret does, and revokes the one that it had. */
+  private static void replaceToken(Path mounted) throws IOException {
+    Path emit = pods.secrets().resolve("emit.credentials");
+    Path old = Files.move(emit, folder.resolve("old.credentials"));
+    String key = pods.secrets().resolve("node.credentials").toString();
+    Processes.slicewatch("credentials", "issue", "emit", emit.toString(), "--key", key).outIfOk();
+    Files.move(Files.copy(emit, folder.resolve("draft")), mounted, StandardCopyOption.ATOMIC_MOVE);
+    String admin = pods.secrets().resolve("admin.credentials").toString();
+    Processes.slicewatch("credentials", "revoke", old.toString(), "--cluster", addressOf(0) + ":" + port, "--credentials", admin).outIfOk();
   }
 
   private static String addressOf(int node) {

@@ -1,5 +1,10 @@
 package io.slicewatch.server.delivery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -40,5 +45,36 @@ class PosterTest {
 
       assertThatNoException().isThrownBy(posting::get);
     }
+  }
+
+  @Test
+  void onlyTheHostOfAUrlLosesItsUnderscores() {
+    URI url = URI.create("http://stack_hook:8080/a_b?c=d_e");
+
+    assertThat(UnderscoredHosts.withHyphens(url)).hasToString("http://stack-hook:8080/a_b?c=d_e");
+  }
+
+  @Test
+  void aReceiverThatAsksForAPauseGetsOne() throws IOException, InterruptedException {
+    List<Long> callsNs = new CopyOnWriteArrayList<>();
+    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          callsNs.add(System.nanoTime());
+          exchange.getResponseHeaders().set("Retry-After", "1");
+          exchange.sendResponseHeaders(callsNs.size() == 1 ? 429 : 200, -1);
+          exchange.close();
+        });
+    server.start();
+    try {
+      Poster poster = new Poster(List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null);
+      assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("429");
+      poster.post(Map.of(), new byte[0]);
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(callsNs.get(1) - callsNs.get(0)).isGreaterThanOrEqualTo(1_000_000_000);
   }
 }

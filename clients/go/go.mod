@@ -1,0 +1,3 @@
+module slicewatch
+
+go 1.21
