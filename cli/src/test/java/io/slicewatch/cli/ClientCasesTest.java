@@ -77,7 +77,12 @@ class ClientCasesTest {
     client.applyRules(Map.of("holds", RULES), false, false);
     children.awaitOutput(children.start(onHost(Processes.command("agent"))), "serving");
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    launch("java", java, "-cp", System.getProperty("java.class.path"), ScriptedApplication.class.getName());
+    launch(
+        "java",
+        java,
+        "-cp",
+        System.getProperty("java.class.path"),
+        ScriptedApplication.class.getName());
     if (Processes.isInstalled("python3")) {
       launch("python", "python3", "-B", SCRIPTS.resolve("scripted.py").toString());
     }
@@ -129,10 +134,15 @@ class ClientCasesTest {
             Long::toString,
             ns -> ns + "@shop",
             ns -> Instant.ofEpochSecond(0, ns).toString(),
-            ns -> DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.ofEpochSecond(0, ns).atOffset(ZoneOffset.ofHours(9))));
+            ns ->
+                DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+                    Instant.ofEpochSecond(0, ns).atOffset(ZoneOffset.ofHours(9))));
     for (var each : clients.entrySet()) {
       for (LongFunction<String> form : forms) {
-        long aheadNs = Math.max(clusterNs() + 300_000_000, timeOf(each.getValue().emit("capture", "form")) + 20_000_000);
+        long aheadNs =
+            Math.max(
+                clusterNs() + 300_000_000,
+                timeOf(each.getValue().emit("capture", "form")) + 20_000_000);
         String tag = form.apply(aheadNs);
 
         assertThat(timeOf(each.getValue().emit("capture", "form", tag)))
@@ -148,7 +158,8 @@ class ClientCasesTest {
     long farNs = clusterNs() + 3_600_000_000_000L;
     String whole = Tags.format(new Tag(farNs, 5));
     for (Scripted each : clients.values()) {
-      for (String tag : List.of(whole.substring(0, 31) + "6" + whole.substring(32), farNs + "@", "junk")) {
+      for (String tag :
+          List.of(whole.substring(0, 31) + "6" + whole.substring(32), farNs + "@", "junk")) {
         assertThat(timeOf(each.emit("capture", "damaged", tag))).isLessThan(farNs);
       }
     }
@@ -184,14 +195,19 @@ class ClientCasesTest {
       expected.add("violation " + key);
     }
 
-    eventually(() -> client.call("GET", "/v1/sources", null).path("sources").size(), open -> open == 0);
+    eventually(
+        () -> client.call("GET", "/v1/sources", null).path("sources").size(), open -> open == 0);
     assertVerdicts("kill-", expected);
   }
 
   private static void assertVerdicts(String mentioning, List<String> expected) {
     List<String> found =
         eventually(
-            () -> Processes.verdicts(client, mentioning).stream().map(Processes::kindAndKey).distinct().toList(),
+            () ->
+                Processes.verdicts(client, mentioning).stream()
+                    .map(Processes::kindAndKey)
+                    .distinct()
+                    .toList(),
             all -> all.size() >= expected.size());
     assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
   }
@@ -205,10 +221,13 @@ class ClientCasesTest {
   }
 
   private static void launch(String name, String... command) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(command), Stream.of(name)).toList());
+    ProcessBuilder builder =
+        new ProcessBuilder(Stream.concat(Stream.of(command), Stream.of(name)).toList());
     builder.environment().put("PYTHONPATH", "../clients/python");
-    Process process = onHost(builder).redirectError(Files.createTempFile(folder, name, ".txt").toFile()).start();
-    clients.put(name, new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8)));
+    Process process =
+        onHost(builder).redirectError(Files.createTempFile(folder, name, ".txt").toFile()).start();
+    clients.put(
+        name, new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8)));
   }
 
   private static ProcessBuilder onHost(ProcessBuilder builder) {

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.nio.file.StandardCopyOption;
 import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.ZoneOffset;
@@ -263,7 +263,15 @@ class KubernetesTest {
     Processes.slicewatch("credentials", "issue", "emit", emit.toString(), "--key", key).outIfOk();
     Files.move(Files.copy(emit, folder.resolve("draft")), mounted, StandardCopyOption.ATOMIC_MOVE);
     String admin = pods.secrets().resolve("admin.credentials").toString();
-    Processes.slicewatch("credentials", "revoke", old.toString(), "--cluster", addressOf(0) + ":" + port, "--credentials", admin).outIfOk();
+    Processes.slicewatch(
+            "credentials",
+            "revoke",
+            old.toString(),
+            "--cluster",
+            addressOf(0) + ":" + port,
+            "--credentials",
+            admin)
+        .outIfOk();
   }
 
   private static String addressOf(int node) {

@@ -1,21 +1,22 @@
 package io.slicewatch.server.delivery;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetSocketAddress;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,7 +58,8 @@ class PosterTest {
   @Test
   void aReceiverThatAsksForAPauseGetsOne() throws IOException, InterruptedException {
     List<Long> callsNs = new CopyOnWriteArrayList<>();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
@@ -68,7 +70,9 @@ class PosterTest {
         });
     server.start();
     try {
-      Poster poster = new Poster(List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null);
+      Poster poster =
+          new Poster(
+              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null);
       assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("429");
       poster.post(Map.of(), new byte[0]);
     } finally {
