@@ -43,6 +43,8 @@
         <exclude>at.yawk.lz4:lz4-java</exclude>
         <exclude>org.xerial.snappy:snappy-java</exclude>
         <exclude>org.bitbucket.b_c:jose4j</exclude>
+        <exclude>com.fasterxml.jackson.core:jackson-databind</exclude>
+        <exclude>com.fasterxml.jackson.core:jackson-core</exclude>
         <exclude>io.fabric8:*</exclude>
         <exclude>org.snakeyaml:snakeyaml-engine</exclude>
         <exclude>tools.jackson.dataformat:jackson-dataformat-yaml</exclude>
@@ -80,6 +82,8 @@
       <includes>
         <include>org.apache.kafka:kafka-clients</include>
         <include>org.bitbucket.b_c:jose4j</include>
+        <include>com.fasterxml.jackson.core:jackson-databind</include>
+        <include>com.fasterxml.jackson.core:jackson-core</include>
       </includes>
     </dependencySet>
     <!-- Kafka's compression, with the native code of Linux on x86-64 and ARM64 only. -->

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.feeds.ClusterTimes;
@@ -171,8 +173,12 @@ public final class KafkaRelay {
     if (cause instanceof RetriableException) {
       return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
     } else if (cause instanceof KafkaException) {
-      String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
-      return new KafkaProblem("Kafka: " + cause.getMessage() + why, true);
+      String why =
+          Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+              .map(Throwable::getMessage)
+              .filter(Objects::nonNull)
+              .collect(Collectors.joining(": "));
+      return new KafkaProblem("Kafka: " + why, true);
     }
     return cause instanceof RuntimeException other ? other : thrown;
   }
