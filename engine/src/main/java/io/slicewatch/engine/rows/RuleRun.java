@@ -31,6 +31,7 @@ final class RuleRun {
   long turn;
 
   long stepsInTurn;
+  long earlierSteps;
   boolean hasMetOverflow;
 
   /** The event of a block at which the rule was interrupted. It is 0 between blocks. */
@@ -99,5 +100,12 @@ final class RuleRun {
       digest = digest * 31 + table.digest;
     }
     return digest;
+  }
+
+  /** Returns the event at which the rule was interrupted, and forgets it. */
+  int takeStop() {
+    int event = stoppedAtEvent;
+    stoppedAtEvent = 0;
+    return event;
   }
 }
