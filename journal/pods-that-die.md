@@ -43,10 +43,6 @@ The first idea was "act only on `ACCEPTED`". But `flush` answers for all threads
 
 Python, Node and Go have no `flush`, so only Java can declare it.
 
-## What each part gains
-
-DAY
-
 ## One agent for all users
 
 `--all-users` makes the spool folder like `/tmp`. A folder for each user was weighed: pods cannot name their own UID in a manifest, and each folder would need its own clock files.
