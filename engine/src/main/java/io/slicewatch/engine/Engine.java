@@ -5,6 +5,7 @@ import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.engine.sieve.Sieve;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -119,6 +120,9 @@ public interface Engine extends Instances, AutoCloseable {
 
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
+
+  /** Returns the engine's sliding windows. */
+  Windows windows();
 
   /** Has it asked again for its {@linkplain GapHooks#interest interest} in a rule. */
   void askGaps(int rule);

@@ -1,7 +1,10 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.windows.WindowStep;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable run of events in the trace's order. It holds views: the fields stay in the caller's
@@ -32,6 +35,9 @@ public final class EventBlock {
    */
   private static final int RENEWAL_SHARE = 32;
 
+  /** An event's step in the windows of one route's rule. */
+  private record Windowed(Route route, WindowStep step, @Nullable Windowed next) {}
+
   private byte[][] bytes;
   private final int[] offsets;
   private final int[] types;
@@ -46,6 +52,7 @@ public final class EventBlock {
   private final long[] tagsNs;
   private final long[] tagGivers;
   private final boolean[] hasOwnTag;
+  private @Nullable Windowed @Nullable [] windowed;
   private int size;
 
   /** A few hundred events for each rule are enough for the engine to run at full speed. */
@@ -126,6 +133,40 @@ public final class EventBlock {
     traceOffsets[event] = offset;
   }
 
+  /** Notes an event's step in the windows of a rule that it is about to reach. */
+  public void setWindowStep(int event, Route route, WindowStep step) {
+    @Nullable Windowed[] all = allWindowed();
+    all[event] = new Windowed(route, step, all[event]);
+  }
+
+  /** Returns that, or null if the route has no windows. */
+  public @Nullable WindowStep windowStep(int event, Route route) {
+    Windowed found = windowed == null ? null : windowed[event];
+    while (found != null
+        && (found.route.trigger() != route.trigger()
+            || found.route.rule().index() != route.rule().index())) {
+      found = found.next;
+    }
+    return found == null ? null : found.step;
+  }
+
+  /** Returns the array that has an event's fields as {@link Route#stepType} has them. */
+  public byte[] stepBytes(int event, Route route) {
+    WindowStep step = windowStep(event, route);
+    return step == null ? bytes[event] : step.fields();
+  }
+
+  /** Returns where they start there. */
+  public int stepOffset(int event, Route route) {
+    return windowStep(event, route) == null ? offsets[event] : 0;
+  }
+
+  private @Nullable Windowed[] allWindowed() {
+    @Nullable Windowed[] all = windowed == null ? new Windowed[capacity()] : windowed;
+    windowed = all;
+    return all;
+  }
+
   /** Returns a block with the events from one on, which are views of the same arrays. */
   public EventBlock copyFrom(int first) {
     EventBlock rest = new EventBlock(size - first);
@@ -150,6 +191,9 @@ public final class EventBlock {
     System.arraycopy(from.tagsNs, first, tagsNs, size, count);
     System.arraycopy(from.tagGivers, first, tagGivers, size, count);
     System.arraycopy(from.hasOwnTag, first, hasOwnTag, size, count);
+    if (from.windowed != null) {
+      System.arraycopy(from.windowed, first, allWindowed(), size, count);
+    }
     size += count;
   }
 
@@ -159,6 +203,9 @@ public final class EventBlock {
       bytes = new byte[bytes.length][];
     } else {
       Arrays.fill(bytes, 0, size, NOTHING);
+    }
+    if (windowed != null) {
+      Arrays.fill(windowed, 0, size, null);
     }
     size = 0;
   }

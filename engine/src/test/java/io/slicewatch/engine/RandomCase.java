@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public final class RandomCase {
   public static final long START_NS = 1_800_000_000_000_000_000L;
 
-  /** Seeds from this on use the whole language. Lower ones give the rules that they always have. */
+  /** Seeds from this on use the whole language, and from twice this many windows. Lower ones give the rules that they always have. */
   public static final int WHOLE_LANGUAGE = 1_000_000_000;
 
   public final SplittableRandom random;
@@ -50,7 +50,9 @@ public final class RandomCase {
     random = new SplittableRandom(seed);
     tickNs = tick.applyAsLong(random);
     writer = new RandomRules(random, tickNs);
-    if (seed >= WHOLE_LANGUAGE) {
+    if (seed >= 2 * WHOLE_LANGUAGE) {
+      writer.withManyWindows();
+    } else if (seed >= WHOLE_LANGUAGE) {
       writer.withWholeLanguage();
     }
     text = file.apply(this);
@@ -70,7 +72,7 @@ public final class RandomCase {
   /** The same seeds, and half as many more that use the whole language. */
   public static IntStream seedsOfWholeLanguage(int usually) {
     return IntStream.concat(
-            seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + WHOLE_LANGUAGE))
+            seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + (1 + seed % 2) * WHOLE_LANGUAGE))
         .distinct();
   }
 

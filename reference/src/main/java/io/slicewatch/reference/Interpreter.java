@@ -42,6 +42,7 @@ public final class Interpreter {
   private final List<Transition> linesTaken = new ArrayList<>();
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
   private final TreeMap<Long, Handover> handovers = new TreeMap<>();
+  private final WindowValues windows = new WindowValues();
   private @Nullable Map<String, String> slice;
   private Rule withLingering;
 
@@ -101,6 +102,7 @@ public final class Interpreter {
     copy.instances.putAll(instances);
     copy.adjustments.putAll(adjustments);
     copy.handovers.putAll(handovers);
+    copy.windows.addAll(windows);
     copy.slice = slice;
     copy.withLingering = withLingering;
     return copy;
@@ -108,7 +110,7 @@ public final class Interpreter {
 
   /** A value that is equal for two interpreters of a rule exactly when their instances are. */
   public Object state() {
-    return Map.copyOf(instances);
+    return List.of(Map.copyOf(instances), windows.state());
   }
 
   /** Applies the next event of a trace that is in order and has its effective times. */
@@ -174,6 +176,7 @@ public final class Interpreter {
     }
     Interpreter after = new Interpreter(rule);
     after.instances.putAll(instances);
+    after.windows.addAll(windows);
     after.withLingering = withLingering;
     after.apply(event);
     after.instances.keySet().stream()
@@ -186,13 +189,16 @@ public final class Interpreter {
   public void applyBeforeTimers(TraceEvent event, Trigger trigger) {
     Map<String, String> binding = event.binding(trigger);
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
+    Map<String, Object> fields = windows.take(rule, event, trigger);
     Instance original = copies ? largestInside(binding, event.timeNs()) : null;
     for (Map<String, String> other : matching(binding)) {
       instances.compute(
-          other, (_, old) -> old == null ? null : on(other, old, event, trigger).result);
+          other,
+          (_, old) ->
+              old == null ? null : step(other, old, trigger, fields, event.timeNs()).result);
     }
     if (original != null) {
-      Step step = on(binding, original, event, trigger);
+      Step step = step(binding, original, trigger, fields, event.timeNs());
       if (step.keepsCopy && step.result != null) {
         instances.put(binding, step.result);
       }
@@ -290,10 +296,6 @@ public final class Interpreter {
     Evaluator literals = new Evaluator(Map.of(), List.of(), 0);
     List<Object> values = rule.variables().stream().map(v -> literals.value(v.initial())).toList();
     return new Instance(0, values, NO_DEADLINE, false);
-  }
-
-  private Step on(Map<String, String> binding, Instance old, TraceEvent event, Trigger trigger) {
-    return step(binding, old, trigger, event.fields(), event.timeNs());
   }
 
   private List<Transition> lines(Instance instance, Trigger trigger, long timeNs) {

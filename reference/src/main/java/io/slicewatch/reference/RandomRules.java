@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Writes random rule files that compile. The rules of one file share its event types, and have up
@@ -32,6 +33,7 @@ public final class RandomRules {
   private final Map<String, String> conditions = new HashMap<>();
   private boolean rounds;
   private boolean usesAll;
+  private boolean favoursWindows;
 
   /**
    * Picks the event types that all rules from this generator share.
@@ -62,7 +64,7 @@ public final class RandomRules {
 
   /**
    * Has the rules use the rest of the language too: optional fields, events' conditions, {@code per
-   * all}, {@code in}, {@code like}, {@code abs} and {@code matched by}.
+   * all}, {@code in}, {@code like}, {@code abs}, {@code matched by} and windows.
    */
   public RandomRules withWholeLanguage() {
     usesAll = true;
@@ -76,6 +78,18 @@ public final class RandomRules {
       }
     });
     return withRounding();
+  }
+
+  /** Does the same, but most rules are small ones whose lines test windows. */
+  public RandomRules withManyWindows() {
+    favoursWindows = true;
+    return withWholeLanguage();
+  }
+
+  /** Takes back the events' conditions, for a caller that must see every event. */
+  public RandomRules withoutConditions() {
+    conditions.clear();
+    return this;
   }
 
   /** Expressions over some variables, and the fields that all of some triggers have. */
@@ -163,11 +177,16 @@ public final class RandomRules {
     private final Map<String, FieldType> variables = new LinkedHashMap<>();
     private final List<String> usable = new ArrayList<>();
     private final List<String> readers = new ArrayList<>();
-    private final int stateCount = random.nextInt(1, 6);
+    private final int stateCount = random.nextInt(1, favoursWindows ? 3 : 6);
     private final boolean arithmetic = random.nextBoolean();
 
     /** Whether the rule keeps a time in the variable {@code t}, and computes deadlines. */
     private final boolean tellsTime = random.nextInt(4) == 0;
+
+    private final Map<String, FieldType> windows = new LinkedHashMap<>();
+
+    /** Those of the windows that are absent when they are empty. */
+    private final Map<String, FieldType> extremes = new LinkedHashMap<>();
 
     private int failures;
 
@@ -177,6 +196,9 @@ public final class RandomRules {
         parameters.clear();
       }
       events.forEach(this::consider);
+      if (favoursWindows && usable.size() > 1 && random.nextBoolean()) {
+        usable.subList(1, usable.size()).clear();
+      }
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
       return "rule %s per %s {\n%s}\n"
           .formatted(name, parameters.isEmpty() ? "all" : String.join(", ", parameters), body);
@@ -221,6 +243,9 @@ public final class RandomRules {
         String initial = new RandomExpressions(random, Map.of(), false, false, null).literal(type);
         text.append("  var v%d: %s = %s\n".formatted(i, spell(type), initial));
       }
+      for (int i = usesAll ? random.nextInt(favoursWindows ? 1 : -1, 3) : 0; i > 0; i--) {
+        text.append(window("w" + i));
+      }
       for (int state = 0; state < stateCount; state++) {
         text.append("  state s").append(state).append(" {\n");
         for (int i = random.nextInt(state == 0 ? 1 : 0, 5); i > 0; i--) {
@@ -234,6 +259,38 @@ public final class RandomRules {
       return text.toString();
     }
 
+    private String window(String name) {
+      String event = pick(usable);
+      RandomExpressions expressions = expressionsOf(List.of(event), Map.of(), false);
+      List<String> numbers =
+          Stream.of("n", "m", "price").filter(expressions.names()::containsKey).toList();
+      String kind =
+          numbers.isEmpty() ? "count" : pick(List.of("count", "sum", "sum", "min", "max"));
+      String field = kind.equals("count") ? "" : pick(numbers);
+      (kind.startsWith("m") ? extremes : windows)
+          .put(name, VALUES.getOrDefault(field, FieldType.INT));
+      String condition = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 0) : "";
+      return "  window %s = %s(%s%s%s) in any %s\n"
+          .formatted(name, kind, event, field.isEmpty() ? "" : "." + field, condition, duration());
+    }
+
+    /** A guard on a window, or now and then a copy of one. */
+    private String windowLine(List<String> named, RandomExpressions usual) {
+      RandomExpressions reading =
+          new RandomExpressions(random, windows, usual.arithmetic(), rounds, extremes);
+      String name =
+          pick(Stream.concat(windows.keySet().stream(), extremes.keySet().stream()).toList());
+      String test =
+          "(has(%1$s) and %1$s %2$s %3$d)"
+              .formatted(name, pick(List.of(">", ">", ">=", "<")), random.nextInt(5));
+      String guard = random.nextInt(4) == 0 ? reading.of(FieldType.BOOL, 1) : test;
+      String copy =
+          variables.get("v1") == FieldType.INT ? " set v1 = " + reading.of(FieldType.INT, 0) : "";
+      String effects =
+          random.nextInt(4) > 0 ? fail(usual) : random.nextBoolean() ? copy : effects(usual) + arrow(0);
+      return "on " + String.join(" or ", named) + " if " + guard + effects;
+    }
+
     private String onLine() {
       List<String> named =
           random.nextInt(4) == 0
@@ -241,6 +298,9 @@ public final class RandomRules {
               : List.of(pick(usable));
       boolean reads = named.stream().anyMatch(readers::contains);
       RandomExpressions expressions = expressionsOf(named, variables, arithmetic && !reads);
+      if (windows.size() + extremes.size() > 0 && random.nextInt(6) < (favoursWindows ? 5 : 2)) {
+        return windowLine(named, expressions);
+      }
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
       if (tellsTime && !reads && random.nextInt(4) == 0) {
         guard = " if time - t <= " + duration();

@@ -1,6 +1,7 @@
 package io.slicewatch.rules;
 
 import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
@@ -119,6 +120,10 @@ public final class Lingering {
     if (text.isCountingForm()
         && text.states().getLast().deadline() instanceof Deadline.After window) {
       return window.durationNs();
+    } else if (!text.windows().isEmpty()) {
+      boolean keepsNothingElse =
+          text.triggers().stream().noneMatch(trigger -> Handover.changes(text, trigger));
+      return keepsNothingElse ? Durations.longestNs(text) : Long.MAX_VALUE;
     } else if (text.levels().length > 1
         // It would catch up with a silent key, but never report its timeout.
         || text.states().stream()

@@ -9,11 +9,14 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The key of a rule's version: a hash of everything that can change its verdicts.
@@ -69,6 +72,19 @@ public final class RuleKey {
       hash.putString("var").putString(variable.name()).putString(variable.type().name());
       add(variable.initial());
     }
+    for (Window window : rule.windows()) {
+      hash.putString("window")
+          .putString(window.name())
+          .putString(window.kind().word())
+          .putLong(window.durationNs());
+      for (Window.Feed feed : window.feeds()) {
+        add(rule, feed.trigger());
+        hash.putBoolean(feed.condition() != null);
+        Stream.of(feed.field(), feed.condition())
+            .filter(Objects::nonNull)
+            .forEach(part -> part.forEach(this::add));
+      }
+    }
     for (State state : rule.states()) {
       hash.putString("state").putString(state.name());
       switch (state.deadline()) {
@@ -82,14 +98,16 @@ public final class RuleKey {
     }
   }
 
+  private void add(Rule rule, Trigger trigger) {
+    hash.putString("on").putString(trigger.event());
+    for (String parameter : rule.parameters()) {
+      hash.putString(trigger.fieldByParameter().getOrDefault(parameter, ""));
+    }
+  }
+
   private void add(Rule rule, Transition line) {
     hash.putString("line").putInt(line.target());
-    for (Trigger trigger : line.triggers()) {
-      hash.putString("on").putString(trigger.event());
-      for (String parameter : rule.parameters()) {
-        hash.putString(trigger.fieldByParameter().getOrDefault(parameter, ""));
-      }
-    }
+    line.triggers().forEach(trigger -> add(rule, trigger));
     hash.putBoolean(line.guard() != null).putBoolean(line.failure() != null);
     for (Transition.Assignment assignment : line.assignments()) {
       hash.putString("set").putInt(assignment.variable().index());

@@ -8,6 +8,7 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class RuleText {
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');
     }
+    rule.windows().forEach(window -> out.append("  ").append(window(window)).append('\n'));
     for (State state : rule.states()) {
       out.append("  state ").append(state.name()).append(" {\n");
       for (Transition line : state.transitions()) {
@@ -42,6 +44,19 @@ public final class RuleText {
       out.append("  }\n");
     }
     return out.append("}\n").toString();
+  }
+
+  private static String window(Window window) {
+    StringJoiner feeds = new StringJoiner(" or ", "(", ")");
+    for (Window.Feed feed : window.feeds()) {
+      String field = feed.field() == null ? "" : "." + feed.field().name();
+      feeds.add(
+          trigger(feed.trigger())
+              + field
+              + (feed.condition() == null ? "" : " if " + expr(feed.condition())));
+    }
+    return "window %s = %s%s in any %s"
+        .formatted(window.name(), window.kind().word(), feeds, duration(window.durationNs()));
   }
 
   /** What follows {@code per}. */
@@ -175,6 +190,7 @@ public final class RuleText {
       case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
       case Expr.Not not ->
           bracket("not " + expr(not.operand(), NOT_PRECEDENCE), NOT_PRECEDENCE < outer);
+      case Expr.Binary sum when Window.isExcess(sum.right()) -> expr(sum.left(), outer);
       case Expr.Binary binary -> {
         int own = precedence(binary.operator());
         String left = expr(binary.left(), own == COMPARISON_PRECEDENCE ? own + 1 : own);

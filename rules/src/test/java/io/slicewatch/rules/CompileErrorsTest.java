@@ -56,6 +56,17 @@ class CompileErrorsTest {
           hold { state s { on hold if note like "a\\\\" } }     | escapes nothing           | backslash
           hold { state s { on hold if abs(note) > 1 } }         | takes a number            | an int
           hold { expect hold matched by pay on hold, hold within 1s } | listed twice       | keep one
+          hold { window w = count(hold) state s { on hold } }   | expected 'in'             | in any 1h
+          hold { window w = sum(hold) in any 1s state s { on hold } }  | expected '.'       | sum(pay.amount)
+          hold { window w = avg(hold.amount) in any 1s state s { on hold } } | 'count', 'sum' | window NAME
+          hold { window w = max(hold.note) in any 1s state s { on hold } } | is a number    | or use count
+          hold { window w = sum(pay.tip) in any 1s state s { on hold } }   | may be absent  | has(tip)
+          hold { window note = count(hold) in any 1s state s { on hold } } | name of a field | rename
+          hold { window w = min(hold.amount) in any 1s state s { on capture if w > 1 } } | may be absent | has(w)
+          hold { window w = count(hold) in any 1s state s { on hold -> t } state t { after 1s fail f"{w}" -> done } } | a timer reads only | in a variable
+          account, hold { window w = count(close) in any 1s state s { on hold } } | 'close' lacks 'hold' | add that key
+          account, hold { window w = count(hold) in any 1s state s { on close if w > 1 } } | 'close' lacks 'hold' | in a variable
+          hold { expect hold at most 1000001 times in any 1s }  | at most a million         | lower limit
           hold { state s { on odd } }                           | must be a key             | hold: key
           hold { state s { on hold after 1s -> done } }         | first state has no timer  | state start
           hold { state s { on hold } state s { } }              | defined twice             | rename

@@ -87,7 +87,9 @@ public final class Doubts implements GapHooks {
       Tracker tracker = trackerForStretch(rule);
       Interest own =
           tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
-      return own.isIdle() && isGapComing(rule) ? FAILURES : own;
+      return own.isIdle() && (isGapComing(rule) || engine.program().rule(rule).hasWindows())
+          ? FAILURES
+          : own;
     }
     return UNSTARTED;
   }
@@ -333,7 +335,8 @@ public final class Doubts implements GapHooks {
     if (isNearGap) {
       reach(engine.program().rule(rule), verdict.timeNs());
     }
-    Tracker tracker = isNearGap ? tracker(engine.program().rule(rule)) : find(rule);
+    RuleVersion version = engine.program().rule(rule);
+    Tracker tracker = isNearGap || version.hasWindows() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
           binding,

@@ -14,6 +14,8 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.windows.WindowDoubt;
+import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Protocol;
@@ -283,7 +285,11 @@ final class Judge implements Case.TimerListener {
   void raised(Binding binding, Verdict violation, boolean owned, Occasion step) {
     Decision decision = awaited.isEmpty() ? null : awaited.remove(key(violation.id()));
     Edges.Sparing sparing = owned ? edges.sparing(binding, step) : null;
-    if (owned && decision == null && sparing == null && !cases.abandoned.has(binding)) {
+    if (owned
+        && decision == null
+        && sparing == null
+        && !rule().hasWindows()
+        && !cases.abandoned.has(binding)) {
       sink.accept(violation);
     } else if (owned) {
       Decision exact =
@@ -367,6 +373,22 @@ final class Judge implements Case.TimerListener {
       Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
+    String unsettled = null;
+    if (rule().hasWindows()) {
+      long latestNs = edges.failedByNs(binding, step);
+      WindowStep own =
+          step instanceof Occasion.Event event
+              ? event.block().windowStep(event.index(), event.route())
+              : null;
+      WindowDoubt doubt =
+          rows.windows().doubt(rule().index(), binding, own, step.timeNs(), latestNs);
+      // Only a gap that unsettles the order has the sign bit.
+      Cause missed =
+          new Cause(
+              cases.shape().writerBits(doubt.events()) | Long.MIN_VALUE, doubt.fromNs(), latestNs);
+      decision = cases.timeline.allows(missed) ? decision.alsoHeldBy(missed) : decision;
+      unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();
+    }
     if (cases.abandoned.has(binding)) {
       List<Stretch> drops = cases.abandoned.drops(binding);
       decision =
@@ -376,7 +398,14 @@ final class Judge implements Case.TimerListener {
     // Where the plain worlds differ, only an earlier failure can make this a violation.
     String why = decided.kind() == Ruling.Kind.DOUBTFUL ? Verdicts.PERHAPS_EARLIER : "";
     Verdict violation = draft.reworded(decision.message(), draft.evidence(), why);
-    if (decision.kind() == Ruling.Kind.VIOLATION
+    if (unsettled != null) {
+      sink.accept(
+          violation.doubted(
+              Verdicts.gapSuspectId(draft, binding, rule()),
+              unsettled,
+              List.of(),
+              decision.isSuspect()));
+    } else if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
             && savesNothing(Objects.requireNonNull(decision.cause()), draft.timeNs()))) {

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * the result. A condition narrows what it compares: after {@code if n >= last set last = n} with an
  * unknown {@code n}, {@code last} is still known not to have fallen.
  */
-final class Reckoner {
+public final class Reckoner {
   private static final BigInteger MILLION = BigInteger.valueOf(1_000_000);
 
   /** An int beyond this is beyond every decimal, and one within it can be scaled to millionths. */
   private static final long LARGE_INT = 2_000_000_000_000L;
 
   /** What is known of the names in an expression. A field that is left out could be anything. */
-  record Facts(Value[] variables, Map<String, Value> fields) {}
+  public record Facts(Value[] variables, Map<String, Value> fields) {}
 
   /** The facts if a condition holds, and if it does not. Null stands for "cannot be". */
   record Branches(@Nullable Facts ifTrue, @Nullable Facts ifFalse) {
@@ -40,7 +40,7 @@ final class Reckoner {
   private final Value timeNs;
   private boolean mayOverflow;
 
-  Reckoner(Value timeNs) {
+  public Reckoner(Value timeNs) {
     this.timeNs = timeNs;
   }
 
@@ -53,7 +53,7 @@ final class Reckoner {
   }
 
   /** Returns the value if it does not overflow, or null if it must. */
-  @Nullable Value value(Expr expr, Facts facts) {
+  public @Nullable Value value(Expr expr, Facts facts) {
     return switch (expr) {
       case Expr.Literal literal -> Value.of(literal);
       case Expr.FieldRef field -> facts.fields.getOrDefault(field.name(), Value.any(field.type()));

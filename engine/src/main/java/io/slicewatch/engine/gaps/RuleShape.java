@@ -34,7 +34,9 @@ public final class RuleShape {
   final Anything anything;
   final Preludes preludes;
 
-  /** The triggers that can change an instance. Missing any other event causes no doubt. */
+  /**
+   * The triggers that can change an instance or a window. Missing any other event causes no doubt.
+   */
   final int[] writers;
 
   /** The masks of the triggers, once each. */
@@ -95,7 +97,11 @@ public final class RuleShape {
     this.bitByTrigger =
         rule.triggers().stream().mapToLong(t -> 1L << names.indexOf(t.event())).toArray();
     this.masks = Arrays.stream(maskByTrigger).distinct().toArray();
-    this.writers = triggersWith(RuleShape::writes).toArray();
+    IntStream feeders =
+        IntStream.range(0, maskByTrigger.length)
+            .filter(t -> rule.feedsWindow(rule.triggers().get(t)));
+    this.writers =
+        IntStream.concat(triggersWith(RuleShape::writes), feeders).sorted().distinct().toArray();
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
     List<Transition> all = rule.states().stream().flatMap(s -> s.transitions().stream()).toList();
     List<Expr> parts = new ArrayList<>();
@@ -220,7 +226,9 @@ public final class RuleShape {
    * has.
    */
   boolean countsFailures(int trigger) {
-    return version.variables().count() == 0 && (trigger == Step.TIMER || isWriter(trigger));
+    return version.variables().count() == 0
+        && !version.hasWindows()
+        && (trigger == Step.TIMER || isWriter(trigger));
   }
 
   boolean readsFields(int trigger) {

@@ -6,14 +6,9 @@ import io.slicewatch.engine.gaps.Reckoner.Facts;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.Keys;
-import io.slicewatch.wire.Values;
-import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,28 +36,15 @@ record Step(
 
   /** The step of an event, which has only its keys if it was dropped. */
   static Step of(RuleShape shape, Route route, EventBlock block, int event) {
-    EventType type = route.type();
-    byte[] bytes = block.bytes(event);
-    Map<String, Value> fields = new HashMap<>();
-    if (shape.readsFields(route.trigger())) {
-      int[] offsets = new int[type.fieldTypes().length];
-      type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
-      for (int i = 0; i < offsets.length; i++) {
-        if (offsets[i] >= 0) {
-          fields.put(type.schema().fields().get(i).name(), read(type, i, bytes, offsets[i]));
-        }
-      }
-    }
+    Map<String, Value> fields =
+        shape.readsFields(route.trigger())
+            ? Value.ofFields(
+                route.stepType(),
+                block.stepBytes(event, route),
+                block.stepOffset(event, route),
+                block.flags(event) != 0)
+            : Map.of();
     return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), false);
-  }
-
-  private static Value read(EventType type, int field, byte[] bytes, int offset) {
-    return switch (type.fieldTypes()[field]) {
-      case KEY -> Value.of(Keys.unpack(bytes, offset));
-      case TEXT -> Value.of(Values.readText(bytes, offset));
-      case INT, DECIMAL -> Value.of(Varints.readSigned(bytes, offset));
-      case BOOL -> bytes[offset] == 0 ? Value.FALSE : Value.TRUE;
-    };
   }
 
   /**

@@ -2,15 +2,20 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.program.EventType;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * What is known of a value: that a number (an int, a time, a decimal in millionths, or a bool as 0
  * or 1) lies in a range, ends included, or that a text is this one, or nothing.
  */
-record Value(long low, long high, String text) {
-  static final Value FALSE = of(0);
+public record Value(long low, long high, String text) {
+  public static final Value FALSE = of(0);
   static final Value TRUE = of(1);
 
   /** Either bool, and also any text. */
@@ -19,7 +24,7 @@ record Value(long low, long high, String text) {
   private static final Value ANY_INT = between(Long.MIN_VALUE, Long.MAX_VALUE);
   private static final Value ANY_DECIMAL = between(-Values.MAX_MILLIONTHS, Values.MAX_MILLIONTHS);
 
-  static Value of(long number) {
+  public static Value of(long number) {
     return between(number, number);
   }
 
@@ -36,15 +41,39 @@ record Value(long low, long high, String text) {
     };
   }
 
-  static Value between(long low, long high) {
+  public static Value between(long low, long high) {
     return new Value(low, high, "");
   }
 
-  static Value any(FieldType type) {
+  public static Value any(FieldType type) {
     return switch (type) {
       case INT -> ANY_INT;
       case DECIMAL -> ANY_DECIMAL;
       case KEY, TEXT, BOOL -> EITHER;
+    };
+  }
+
+  /** An encoded event's fields, of which a dropped one has only its keys. */
+  public static Map<String, Value> ofFields(
+      EventType type, byte[] bytes, int offset, boolean keysOnly) {
+    Map<String, Value> fields = new HashMap<>();
+    int[] offsets = new int[type.fieldTypes().length];
+    type.locateFields(bytes, offset, keysOnly, offsets);
+    for (int i = 0; i < offsets.length; i++) {
+      if (offsets[i] >= 0) {
+        fields.put(
+            type.schema().fields().get(i).name(), read(type.fieldTypes()[i], bytes, offsets[i]));
+      }
+    }
+    return fields;
+  }
+
+  private static Value read(FieldType type, byte[] bytes, int offset) {
+    return switch (type) {
+      case KEY -> of(Keys.unpack(bytes, offset));
+      case TEXT -> of(Values.readText(bytes, offset));
+      case INT, DECIMAL -> of(Varints.readSigned(bytes, offset));
+      case BOOL -> bytes[offset] == 0 ? FALSE : TRUE;
     };
   }
 
@@ -53,7 +82,7 @@ record Value(long low, long high, String text) {
     return timeNs > Long.MAX_VALUE - durationNs ? Long.MAX_VALUE : timeNs + durationNs;
   }
 
-  boolean isExact() {
+  public boolean isExact() {
     return low == high;
   }
 

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -69,7 +70,13 @@ public final class Withdrawer {
     for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
-          && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))) {
+          && (isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))
+              || (rule.hasWindows()
+                  && new WindowPlan(rule)
+                      .couldSpare(
+                          news.stretch().gap().types(),
+                          news.stretch().untilNs(),
+                          verdict.timeNs())))) {
         String why = Explanations.withdrawal(news.stretch());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
         String still = "withdrawn, but the rule may have been broken all the same: " + why;

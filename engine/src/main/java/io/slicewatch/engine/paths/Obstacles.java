@@ -30,6 +30,8 @@ public final class Obstacles {
     int[] levels = rule.levels();
     if (rule.parameters().isEmpty()) {
       return "it has no keys";
+    } else if (!rule.windows().isEmpty()) {
+      return "it has a window";
     } else if (levels.length > 1) {
       return "it also keeps instances for "
           + (levels[0] == 0

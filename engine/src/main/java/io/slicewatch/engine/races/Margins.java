@@ -530,7 +530,7 @@ final class Margins {
     for (int i = 0; i < shift.length; i++) {
       frame.setNumber(i, Math.addExact(frame.number(i), shift[i]));
     }
-    frame.event(event.route().type(), event.bytes(), event.offset(), event.timeNs());
+    frame.event(event.route().stepType(), event.bytes(), event.offset(), event.timeNs());
     return frame.stepShifted(lines, shiftNs);
   }
 

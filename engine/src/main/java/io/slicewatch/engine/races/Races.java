@@ -142,8 +142,9 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   @Override
-  public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+  public long prepare(EventBlock around, BitSet rules, long cutNs, long wantedNs, long horizonNs) {
     followProgram();
+    long stopNs = engine.windows().lookAhead(around, rules, wantedNs, horizonNs);
     OptionalLong resumed = resume(rules, cutNs, stopNs, horizonNs);
     mayGoOn = resumed.orElse(cutNs) > cutNs;
     if (resumed.isPresent()) {

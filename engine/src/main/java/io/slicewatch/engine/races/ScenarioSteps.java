@@ -321,9 +321,9 @@ final class ScenarioSteps {
     long timeNs = event.timeNs();
     if (event.isLost()) {
       // Only a message may read a field of this event below, and gets an empty one.
-      frame.event(event.bytes(), 0, new long[event.route().type().usedCells()], 0, timeNs);
+      frame.event(event.bytes(), 0, new long[event.route().stepType().usedCells()], 0, timeNs);
     } else {
-      frame.event(event.route().type(), event.bytes(), event.offset(), timeNs);
+      frame.event(event.route().stepType(), event.bytes(), event.offset(), timeNs);
     }
   }
 

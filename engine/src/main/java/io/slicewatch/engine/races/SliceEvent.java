@@ -55,8 +55,8 @@ record SliceEvent(
         sources.nameInTags(block.source(event)),
         block.flags(event) != 0,
         route.rule().levels().length,
-        block.bytes(event),
-        block.offset(event),
+        block.stepBytes(event, route),
+        block.stepOffset(event, route),
         event,
         StoredErrors.NONE,
         route.isReader() && !block.hasOwnTag(event),
@@ -138,8 +138,8 @@ record SliceEvent(
   }
 
   void write(ByteWriter out) {
-    int[] offsets = new int[route.type().fieldTypes().length];
-    int end = route.type().locateFields(bytes, offset, isLost, offsets);
+    int[] offsets = new int[route.stepType().fieldTypes().length];
+    int end = route.stepType().locateFields(bytes, offset, isLost, offsets);
     out.writeVarint(route.rule().routes().indexOf(route));
     out.writeLong(timeNs);
     out.writeVarint(timeNs - span.firstNs());

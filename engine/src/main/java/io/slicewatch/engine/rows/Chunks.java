@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
  * ROWS   = { rule's index, rule's key, level, widths, { a row as in RowCodec, its keys }, 0 }
  * RACES  = a piece of what races keep by binding
  * RINGS  = a piece of the rows in the rings, as in RingSnapshot
+ * WINDOWS = a piece of what windows hold
  * END    = how many rows the ROWS had
  * </pre>
  */
@@ -26,6 +27,7 @@ final class Chunks {
   static final int GAPS = 3;
   static final int DOUBTS = 4;
   static final int RACES = 5;
+  static final int WINDOWS = 6;
   static final int RINGS = 6;
 
   static final int VERSION = 6;

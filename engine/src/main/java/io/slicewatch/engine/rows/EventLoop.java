@@ -166,6 +166,9 @@ final class EventLoop {
       } else if (!fireBefore(run, events.timeNs(record))) {
         return step;
       } else if (watched && run.unfinished == null) {
+        if (plan.route.hasWindows()) {
+          engine.windows().apply(plan.route, block, events.event(record));
+        }
         applyWatched(block, plan, match);
       } else {
         stepper.applyEvent(plan, events, match);

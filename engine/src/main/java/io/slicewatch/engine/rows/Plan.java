@@ -80,6 +80,9 @@ final class Plan {
             .mapToInt(kin -> type.bindingCell(route, kin.mask))
             .toArray();
     this.touchesOneRow = route.level() == 0 && below.isEmpty();
-    this.plainTable = kins == null && table != null && table.layout.isPlain() ? table : null;
+    this.plainTable =
+        kins == null && table != null && table.layout.isPlain() && !route.hasWindows()
+            ? table
+            : null;
   }
 }

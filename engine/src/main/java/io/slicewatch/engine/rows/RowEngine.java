@@ -25,6 +25,7 @@ import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.sieve.Sieve;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;
@@ -59,6 +60,7 @@ public final class RowEngine implements Engine {
   private final DueScan dueScan = new DueScan(store);
   private final VerdictQueue verdicts;
   private final Races races;
+  private final Windows windows = new Windows(this);
   private final Watchers watchers;
   private final Timers timers;
   private final EventLoop loop;
@@ -83,7 +85,7 @@ public final class RowEngine implements Engine {
     this.caveats = new Caveats(this, earlyStops);
     this.races = new Races(this, caveats);
     this.watchers = new Watchers(new Doubts(this, range, races));
-    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes();
+    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + windows.bytes();
     Stepper stepper =
         new Stepper(
             store,
@@ -231,6 +233,7 @@ public final class RowEngine implements Engine {
       races.forget(rule);
     }
     cutsNs[rule] = timeNs;
+    windows.advanced(rule, timeNs);
     return true;
   }
 
@@ -273,6 +276,7 @@ public final class RowEngine implements Engine {
       throw new IllegalStateException("an interrupted rule cannot be abandoned");
     }
     setCut(rule, ABANDONED);
+    windows.advanced(rule, ABANDONED);
     races.forget(rule);
     watchers.hooks.abandoned(rule, checkedNs);
     spiller.relieveInPause(BEGINNING);
@@ -486,6 +490,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public Windows windows() {
+    return windows;
+  }
+
+  @Override
   public GapHooks gaps() {
     return watchers.hooks;
   }
@@ -516,6 +525,7 @@ public final class RowEngine implements Engine {
       open = false;
       spiller.leave();
       races.close();
+      windows.close();
       watchers.hooks.close();
       store.close();
     }

@@ -91,7 +91,8 @@ final class Sharing {
   }
 
   private static boolean hasPlainRows(RuleVersion rule) {
-    return rule.routes().stream().allMatch(route -> route.mask() == rule.fullMask())
+    return rule.routes().stream()
+            .allMatch(route -> route.mask() == rule.fullMask() && !route.hasWindows())
         && new RowLayout(rule, rule.fullMask(), 0).isPlain();
   }
 }

@@ -64,6 +64,7 @@ final class SnapshotWriter implements Snapshot {
   private final byte[] gaps;
   private final SavedEntries doubts;
   private final SavedEntries races;
+  private final SavedEntries windows;
   private final @Nullable RingSnapshot rings;
 
   private int gapsWritten;
@@ -80,6 +81,7 @@ final class SnapshotWriter implements Snapshot {
     this.doubts = engine.gaps().snapshotEntries(range);
     this.gaps = engine.saveDoubts();
     this.races = engine.races().snapshotEntries(range);
+    this.windows = engine.windows().snapshotEntries(range);
     this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     Predicate<RowPage> isOutside = filter == null ? _ -> false : store.whereabouts.outside(filter);
@@ -117,6 +119,9 @@ final class SnapshotWriter implements Snapshot {
     } else if (chunks > 0 && (piece = races.next()) != null) {
       Chunks.start(out, Chunks.RACES, chunks);
       out.writeBytes(piece);
+    } else if (chunks > 0 && (piece = windows.next()) != null) {
+      Chunks.start(out, Chunks.WINDOWS, chunks);
+      out.writeBytes(piece);
     } else if (chunks > 0 && gapsWritten < gaps.length) {
       int length = Math.min(CHUNK_BYTES, gaps.length - gapsWritten);
       Chunks.start(out, Chunks.GAPS, chunks);
@@ -147,6 +152,7 @@ final class SnapshotWriter implements Snapshot {
       store.snapshots.remove(this);
       doubts.close();
       races.close();
+      windows.close();
       if (rings != null) {
         rings.close();
       }

@@ -66,8 +66,12 @@ final class Stepper {
     cause = Cause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
     eventKeys.view(events, record, Matches.cell(match), plan.mask);
-    frame.event(
-        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    if (plan.route.hasWindows()) {
+      frame.event(plan.route.stepType(), block.stepBytes(event, plan.route), 0, timeNs);
+    } else {
+      frame.event(
+          events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    }
     Table table = plan.table;
     if (table != null && plan.run.unfinished == null) {
       Guest guest = table.asGuest;

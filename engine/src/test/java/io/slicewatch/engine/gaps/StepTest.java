@@ -37,7 +37,7 @@ class StepTest {
         Arrays.setAll(loose, v -> around(given, exact[v], rule.variables().type(v)));
         Map<String, Value> fields = new HashMap<>();
         Map<String, Value> looseFields = new HashMap<>();
-        for (EventSchema.Field field : rule.route(trigger).type().schema().fields()) {
+        for (EventSchema.Field field : rule.route(trigger).stepType().schema().fields()) {
           Value value = some(given, field.type());
           fields.put(field.name(), value);
           looseFields.put(field.name(), around(given, value, field.type()));

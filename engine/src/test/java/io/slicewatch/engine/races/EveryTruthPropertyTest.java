@@ -36,7 +36,7 @@ final class EveryTruthPropertyTest {
 
   static Stream<RacedTrace> traces() {
     // In the last a sum races with events long before the cut.
-    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343, 44793))
+    return IntStream.concat(RandomCase.seedsOfWholeLanguage(200), IntStream.of(41343, 44793))
         .mapToObj(RacedTrace::new);
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Tells how long a stretch of time a rule can measure from one event: by timers that follow each
- * other, and by times that it keeps in variables. It errs towards longer.
+ * other, by windows, and by times that it keeps in variables. It errs towards longer.
  */
 public final class Durations {
   /** Stands for any length, as of timers that go round or that a field sets. */
@@ -26,7 +26,7 @@ public final class Durations {
   public static long longestNs(Rule rule) {
     Durations durations = new Durations(rule);
     long timersNs = 0;
-    long keptNs = 0;
+    long keptNs = rule.windows().stream().mapToLong(Window::durationNs).max().orElse(0);
     for (int state = 0; state < rule.states().size(); state++) {
       timersNs = Math.max(timersNs, durations.runFrom(state));
       for (Transition line : rule.states().get(state).transitions()) {

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A typed expression.
@@ -59,6 +60,14 @@ public sealed interface Expr {
     };
   }
 
+  /** Two conditions joined by {@code and}, of which either may be left out. */
+  static @Nullable Expr both(@Nullable Expr first, @Nullable Expr second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return new Binary(Operator.AND, first, second, FieldType.BOOL);
+  }
+
   /** A constant. A minus sign before a number is part of the literal. */
   sealed interface Literal extends Expr {}
 
@@ -99,7 +108,10 @@ public sealed interface Expr {
     }
   }
 
-  /** A field of the event that is being applied. {@code has(x)} is the field for x's presence. */
+  /**
+   * A field of the event that is being applied, or a {@link Window}. {@code has(x)} is the field
+   * for x's presence.
+   */
   record FieldRef(String name, FieldType type) implements Expr {
     public EventSchema.Field field() {
       return new EventSchema.Field(name, type);

@@ -1,15 +1,21 @@
 package io.slicewatch.rules.ast;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A rule that has passed every check.
  *
  * @param parameters in the order written. A rule {@code per all} has none
- * @param triggers every trigger that a line names, once each, in order of first appearance
+ * @param triggers every trigger that a window or a line names, once each, in order of first
+ *     appearance
  * @param conditions by event, the {@code if} of its declaration. Every line for that event has it
  *     at the start of its guard, so a dropped event may turn out to have been none
  * @param states the first is the state of a fresh instance
@@ -22,6 +28,7 @@ public record Rule(
     List<String> parameters,
     RuleInfo info,
     List<Variable> variables,
+    List<Window> windows,
     List<Trigger> triggers,
     Map<String, Expr> conditions,
     List<State> states,
@@ -33,6 +40,9 @@ public record Rule(
 
   /** The most variables that a rule may have, counting those that shorthands add. */
   public static final int MAX_VARIABLES = 256;
+
+  /** The most windows that a rule may have. */
+  public static final int MAX_WINDOWS = 32;
 
   /** The most states that a rule may have. */
   public static final int MAX_STATES = 1024;
@@ -46,6 +56,7 @@ public record Rule(
         parameters,
         info,
         variables,
+        windows,
         triggers,
         conditions,
         List.copyOf(others),
@@ -62,7 +73,7 @@ public record Rule(
   /** The one-line form that has these states, and this rule for its outline. */
   public Rule asOutlineOf(List<State> exact) {
     return new Rule(
-        name, parameters, info, variables, triggers, conditions, exact, text, place, this);
+        name, parameters, info, variables, windows, triggers, conditions, exact, text, place, this);
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */
@@ -102,6 +113,40 @@ public record Rule(
       }
     }
     return levels.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Whether a trigger's events enter some window. */
+  public boolean feedsWindow(Trigger trigger) {
+    return windows.stream().anyMatch(window -> window.feedOf(trigger) != null);
+  }
+
+  /**
+   * The names of an event's fields that the rule binds or reads, and of the windows that it reads
+   * with them.
+   */
+  public Set<String> fieldsUsed(String event) {
+    Set<String> used = new HashSet<>();
+    Consumer<Expr> note =
+        expr -> {
+          if (expr instanceof Expr.FieldRef field) {
+            used.add(field.name());
+            used.add(field.field().declaredName());
+          }
+        };
+    triggers.stream()
+        .filter(trigger -> trigger.event().equals(event))
+        .forEach(trigger -> used.addAll(trigger.fieldByParameter().values()));
+    states.stream()
+        .flatMap(state -> state.on().stream())
+        .filter(line -> line.triggers().stream().anyMatch(trigger -> trigger.event().equals(event)))
+        .forEach(line -> line.forEachExpr(note));
+    windows.stream()
+        .flatMap(window -> window.feeds().stream())
+        .filter(feed -> feed.trigger().event().equals(event))
+        .flatMap(feed -> Stream.of(feed.field(), feed.condition()))
+        .filter(Objects::nonNull)
+        .forEach(expr -> expr.forEach(note));
+    return used;
   }
 
   /** Whether some line sets a variable from {@code time}. */

@@ -1,6 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
@@ -9,6 +10,7 @@ import io.slicewatch.wire.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +60,16 @@ public final class EventType {
     EventType type = new EventType(-1, declaration, Set.of());
     type.usedCells = FIELD_CELLS * type.fieldTypes.length;
     return type;
+  }
+
+  /** This type with the fields of some windows after its own. It is in no program. */
+  EventType followedBy(List<Window> windows) {
+    List<EventSchema.Field> fields = new ArrayList<>(schema.fields());
+    windows.forEach(window -> fields.addAll(window.fields()));
+    List<String> names = fields.stream().map(EventSchema.Field::name).toList();
+    return wholly(
+        new EventDeclaration(
+            new EventSchema(name(), fields), name(), names, Set.of(), Set.of(), null));
   }
 
   void connect(List<Route> routes) {

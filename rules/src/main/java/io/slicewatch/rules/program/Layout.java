@@ -127,7 +127,9 @@ public final class Layout {
   private static Set<Trigger> findReaders(Rule rule) {
     Set<Trigger> readers = new HashSet<>();
     for (Trigger trigger : rule.triggers()) {
-      if (rule.mask(trigger) == rule.fullMask() && rule.fullMask() != 0) {
+      if (rule.mask(trigger) == rule.fullMask()
+          && rule.fullMask() != 0
+          && rule.windows().isEmpty()) {
         readers.add(trigger);
       }
     }

@@ -34,6 +34,7 @@ public final class Route {
   private final RuleVersion rule;
   private final int trigger;
   private final EventType type;
+  private final EventType stepType;
   private final long fromNs;
   private final int mask;
   private final int level;
@@ -53,6 +54,10 @@ public final class Route {
     this.fromNs = fromNs;
     this.untilNs = untilNs;
     this.mask = source.mask(named);
+    this.stepType =
+        source.windows().isEmpty() || mask != source.fullMask()
+            ? type
+            : type.followedBy(source.windows());
     this.level = indexOf(rule.levels(), mask);
     this.fieldByParameter = new int[source.parameters().size()];
     for (int i = 0; i < fieldByParameter.length; i++) {
@@ -80,7 +85,7 @@ public final class Route {
   private synchronized Lines compileOnce() {
     Lines known = lines;
     if (known == null) {
-      Line[][] byState = compile(rule, rule.written().triggers().get(trigger), type);
+      Line[][] byState = compile(rule, rule.written().triggers().get(trigger), stepType);
       known = new Lines(byState, new Line[byState.length]);
       Arrays.setAll(known.first, state -> Line.chain(byState[state]));
       lines = known;
@@ -120,7 +125,7 @@ public final class Route {
   int usedFields() {
     int last = boundFields().max().orElse(-1);
     for (Rule text : rule.history.texts.values()) {
-      for (String field : VersionHistory.fieldsUsed(text, type.name())) {
+      for (String field : text.fieldsUsed(type.name())) {
         last = Math.max(last, type.schema().indexOf(field));
       }
     }
@@ -138,6 +143,16 @@ public final class Route {
 
   public EventType type() {
     return type;
+  }
+
+  /** The fields that lines are given: the event's own, and then those of any windows. */
+  public EventType stepType() {
+    return stepType;
+  }
+
+  /** Whether the rule has windows, and the event binds all its parameters. */
+  public boolean hasWindows() {
+    return !stepType.equals(type);
   }
 
   public long fromNs() {
@@ -238,7 +253,7 @@ public final class Route {
   /** Compiles other lines for this route's events, as if a state had them. */
   public Line[] compile(int state, List<Transition> written) {
     Line[] lines = new Line[written.size()];
-    Arrays.setAll(lines, i -> new Line(written.get(i), state, i, type.schema(), rule.timers()));
+    Arrays.setAll(lines, i -> new Line(written.get(i), state, i, stepType.schema(), rule.timers()));
     Line.chain(lines);
     return lines;
   }

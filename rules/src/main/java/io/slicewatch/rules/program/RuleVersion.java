@@ -226,6 +226,10 @@ public final class RuleVersion {
     return variables;
   }
 
+  public boolean hasWindows() {
+    return !written.windows().isEmpty();
+  }
+
   /** This may rise once the version is replaced, to at most {@link #mostStates()}. */
   public int stateCount() {
     return timers().length;

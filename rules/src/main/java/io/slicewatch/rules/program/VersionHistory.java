@@ -1,13 +1,9 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleInfo;
-import io.slicewatch.rules.ast.State;
-import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -121,26 +117,6 @@ final class VersionHistory {
 
   /** The names of an event's fields that the newest text binds or reads. */
   Set<String> fieldsUsed(String event) {
-    return fieldsUsed(texts.lastEntry().getValue(), event);
-  }
-
-  static Set<String> fieldsUsed(Rule text, String event) {
-    Set<String> used = new HashSet<>();
-    for (State state : text.states()) {
-      for (Transition line : state.on()) {
-        for (Trigger trigger : line.triggers()) {
-          if (trigger.event().equals(event)) {
-            used.addAll(trigger.fieldByParameter().values());
-            line.forEachExpr(expr -> {
-              if (expr instanceof Expr.FieldRef field) {
-                used.add(field.name());
-                used.add(field.field().declaredName());
-              }
-            });
-          }
-        }
-      }
-    }
-    return used;
+    return texts.lastEntry().getValue().fieldsUsed(event);
   }
 }

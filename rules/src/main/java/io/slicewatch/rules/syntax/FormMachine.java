@@ -3,7 +3,9 @@ package io.slicewatch.rules.syntax;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Syntax.Assign;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -40,7 +42,7 @@ final class FormMachine {
   private final @Nullable Triggers triggers;
 
   private final Machine machine =
-      new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
 
   private FormMachine(Form form, @Nullable Triggers triggers, Map<String, FieldType> types) {
     this.form = form;
@@ -228,7 +230,21 @@ final class FormMachine {
         counted.names()
             + (limit == 1 ? " more than once" : " more than " + limit + " times")
             + inWindow(windowNs);
-    if (limit == 1) {
+    if (windowNs != 0 && limit > Rule.MAX_VARIABLES) {
+      Token count = name("_count");
+      machine
+          .windows()
+          .add(
+              new Syntax.WindowDecl(
+                  count, Window.Kind.COUNT, counted.refs(), null, counted.guard(), windowNs));
+      on(
+          counted,
+          binary(Operator.GREATER, new Syntax.Name(count), number(limit, false)),
+          List.of(),
+          message,
+          null);
+      return;
+    } else if (limit == 1) {
       on(counted, null, "seen");
       state("seen");
       on(counted, message, windowNs == 0 ? null : "seen");
@@ -257,7 +273,7 @@ final class FormMachine {
     }
   }
 
-  /** Keeps the times of the last {@code limit} events, newest first. */
+  /** Keeps the times of the last {@code limit} events in variables, newest first. */
   private void window(Events counted, int limit, long windowNs, String message) {
     List<Assign> shift = new ArrayList<>();
     Term older = new Syntax.Now(form.origin());

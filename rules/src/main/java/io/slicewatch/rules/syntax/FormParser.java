@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Form.Sentence;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -20,6 +19,8 @@ final class FormParser {
 
   /** Each value takes two variables, and the machine grows with the square of their number. */
   private static final int MAX_DISTINCT = 100;
+
+  private static final int MAX_TIMES = 1_000_000;
 
   private final Tokens tokens;
   private final TermParser terms;
@@ -125,10 +126,10 @@ final class FormParser {
     }
     words("times");
     long windowNs = window();
-    if (windowNs != 0 && limit > Rule.MAX_VARIABLES) {
+    if (windowNs != 0 && limit > MAX_TIMES) {
       throw tokens.abandon(
           number,
-          "a sliding window remembers at most " + Rule.MAX_VARIABLES + " events",
+          "a sliding window counts to at most a million",
           "use a shorter window with a lower limit, or a token bucket in variables");
     }
     return new Form.AtMost(counted, limit, windowNs);

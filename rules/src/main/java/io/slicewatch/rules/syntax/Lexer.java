@@ -19,7 +19,8 @@ final class Lexer {
           "done", "not", "and", "true", "false");
 
   private static final String[] SIGNS = {
-    "->", "==", "!=", "<=", ">=", "{", "}", "(", ")", ",", ":", "=", "<", ">", "+", "-", "*", "/"
+    "->", "==", "!=", "<=", ">=", "{", "}", "(", ")", ",", ":", "=", "<", ">", "+", "-", "*", "/",
+    "."
   };
   private static final char BYTE_ORDER_MARK = 0xFEFF;
   private static final String ESCAPES = "\"\\/bfnrt";

@@ -2,6 +2,7 @@ package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -16,6 +17,7 @@ import io.slicewatch.rules.syntax.Token.Kind;
 import io.slicewatch.rules.syntax.Tokens.Abandon;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,8 @@ final class Parser {
       Set.of("event", "rule", "state", "}", "on", "after");
   private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow");
   private static final List<String> RULE_WORDS =
-      List.of("state", "var", "expect", "about", "owner", "severity", "runbook", "shadow");
+      List.of(
+          "state", "var", "window", "expect", "about", "owner", "severity", "runbook", "shadow");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -152,7 +155,8 @@ final class Parser {
     } while (tokens.accept(","));
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
-    Machine machine = new Machine(new ArrayList<>(), new ArrayList<>(), List.of());
+    Machine machine =
+        new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
     try {
       info = info();
@@ -199,6 +203,8 @@ final class Parser {
       try {
         if (tokens.at("var")) {
           variable(machine);
+        } else if (tokens.at("window")) {
+          window(machine);
         } else if (tokens.accept("state")) {
           state(machine.states());
         } else if (tokens.atAnyOrEnd(INFO)) {
@@ -236,6 +242,35 @@ final class Parser {
             new Syntax.VarDecl(
                 variable,
                 terms.literal("a literal", "start with a number, a string, true or false")));
+  }
+
+  private void window(Machine machine) {
+    String fix = "write window NAME = count(EVENT) in any 1h, or sum, min or max of EVENT.FIELD";
+    Token start = tokens.take();
+    if (!machine.states().isEmpty()) {
+      errors.add(start, "windows come before states", "move it above the first state");
+    }
+    Token name = tokens.name("a window's name");
+    tokens.expect("=", fix);
+    List<String> words = Arrays.stream(Window.Kind.values()).map(Window.Kind::word).toList();
+    if (words.stream().noneMatch(tokens::at)) {
+      throw tokens.expected("'count', 'sum', 'min' or 'max'", words, fix);
+    }
+    Window.Kind kind = Window.Kind.values()[words.indexOf(tokens.take().text())];
+    tokens.expect("(", fix);
+    List<EventRef> named = eventRefs();
+    Token field = null;
+    if (kind != Window.Kind.COUNT) {
+      tokens.expect(".", "name the field too, as in " + kind.word() + "(pay.amount)");
+      field = tokens.name("a field");
+    }
+    Term condition = tokens.accept("if") ? terms.expression() : null;
+    tokens.expect(")", field == null ? "a count takes an event, and perhaps an 'if'" : fix);
+    tokens.expect("in", "give its length, as in: in any 1h");
+    tokens.expect("any", "give its length, as in: in any 1h");
+    machine
+        .windows()
+        .add(new Syntax.WindowDecl(name, kind, named, field, condition, terms.timerDurationNs()));
   }
 
   private void state(List<StateDecl> states) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one rule's names, types and timers, and builds its checked form. */
@@ -37,6 +38,7 @@ final class RuleChecker {
   private final Errors errors;
   private final List<String> parameters = new ArrayList<>();
   private final Triggers triggers;
+  private final WindowChecker windows;
   private final Map<String, EventDeclaration> declarations;
   private final Map<String, Expr> conditions = new HashMap<>();
   private final Map<String, EventSchema> ruleEvents = new LinkedHashMap<>();
@@ -59,6 +61,7 @@ final class RuleChecker {
     this.declared = declared;
     this.errors = errors;
     this.triggers = new Triggers(parameters, events, brokenEvents, errors);
+    this.windows = new WindowChecker(parameters, triggers, declarations, errors);
   }
 
   /** The checked rule, or null if it has errors. */
@@ -66,6 +69,7 @@ final class RuleChecker {
     int errorsBefore = errors.count();
     declareNames();
     declared.machine().variables().forEach(this::declareVariable);
+    declared.machine().windows().forEach(this::declareWindow);
     declareEntryTimes();
     List<State> states = new ArrayList<>();
     for (StateDecl state : declared.machine().states()) {
@@ -80,6 +84,7 @@ final class RuleChecker {
             List.copyOf(parameters),
             declared.info(),
             List.copyOf(variables),
+            List.copyOf(windows.windows.values()),
             List.copyOf(triggers.firstUse.keySet()),
             Map.copyOf(conditions),
             List.copyOf(states),
@@ -118,19 +123,26 @@ final class RuleChecker {
             "state " + state.name().describe() + " is defined twice",
             "join the two, or rename one");
       }
-      for (LineDecl line : state.on()) {
-        schemas(line).forEach(event -> ruleEvents.put(event.name(), event));
-      }
     }
+    namedEvents()
+        .map(triggers::schema)
+        .filter(Objects::nonNull)
+        .forEach(event -> ruleEvents.put(event.name(), event));
+  }
+
+  private Stream<Syntax.EventRef> namedEvents() {
+    return Stream.concat(
+        declared.machine().windows().stream().flatMap(window -> window.events().stream()),
+        declared.machine().states().stream()
+            .flatMap(state -> state.on().stream())
+            .flatMap(line -> line.events().stream()));
   }
 
   /** The word is not reserved, so it may also be the name of a key. */
   private boolean isPerAll() {
     return declared.parameters().size() == 1
         && declared.parameters().getFirst().is("all")
-        && declared.machine().states().stream()
-            .flatMap(state -> state.on().stream())
-            .flatMap(line -> line.events().stream())
+        && namedEvents()
             .noneMatch(ref -> !ref.renames().isEmpty() || hasKeyCalledAll(triggers.schema(ref)));
   }
 
@@ -152,19 +164,28 @@ final class RuleChecker {
   private void declareVariable(Syntax.VarDecl variable) {
     Token name = variable.variable().name();
     FieldType type = variable.variable().type();
-    if (variablesByName.containsKey(name.text())) {
-      errors.add(name, "variable " + name.describe() + " is declared twice", "rename one");
+    checkName("variable ", name);
+    add(new Variable(name.text(), type, initialValue(type, variable.initial())));
+  }
+
+  private void declareWindow(Syntax.WindowDecl window) {
+    checkName("window ", window.name());
+    windows.declare(window);
+  }
+
+  private void checkName(String what, Token name) {
+    if (variablesByName.containsKey(name.text()) || windows.windows.containsKey(name.text())) {
+      errors.add(name, what + name.describe() + " is declared twice", "rename one");
     }
     for (EventSchema event : ruleEvents.values()) {
       if (event.indexOf(name.text()) >= 0) {
         errors.add(
             name,
-            "variable " + name.describe() + " has the name of a field of '" + event.name() + "'",
-            "rename the variable, say to 'last_" + name.text() + "'");
+            what + name.describe() + " has the name of a field of '" + event.name() + "'",
+            "rename it, say to 'last_" + name.text() + "'");
         break;
       }
     }
-    add(new Variable(name.text(), type, initialValue(type, variable.initial())));
   }
 
   private Expr.Literal initialValue(FieldType type, Syntax.Constant initial) {
@@ -280,12 +301,17 @@ final class RuleChecker {
 
   private TermChecker termChecker(List<EventSchema> events, boolean eventIsMissing) {
     boolean namesAreMissing = eventIsMissing || declared.broken();
-    return new TermChecker(variablesByName, events, ruleEvents.values(), namesAreMissing, errors);
+    TermChecker terms =
+        new TermChecker(variablesByName, events, ruleEvents.values(), namesAreMissing, errors);
+    terms.setWindows(
+        windows.readableWith(new Trigger("", Map.of())),
+        events.isEmpty() && !eventIsMissing ? "a timer reads only variables" : null);
+    return terms;
   }
 
   /**
    * Checks an {@code on} line. It becomes several if its events differ in their conditions, or in
-   * which of the fields that it tests are optional.
+   * which of the values that it tests may be absent.
    *
    * @param passed by trigger, the guards of the state's earlier lines
    */
@@ -308,6 +334,8 @@ final class RuleChecker {
       List<Expr> earlier = passed.computeIfAbsent(trigger, _ -> new ArrayList<>());
       TermChecker terms = termChecker(events, eventIsMissing);
       terms.setSubject(event.schema());
+      terms.setWindows(
+          windows.readableWith(trigger), windows.bindsAll(trigger) ? null : windows.lacks(trigger));
       terms.assume(event.condition(), true);
       earlier.forEach(guard -> terms.assume(guard, false));
       Transition own = transition(line, List.of(), terms);
@@ -324,6 +352,7 @@ final class RuleChecker {
   private boolean isPlain(Trigger trigger) {
     EventDeclaration event = Objects.requireNonNull(declarations.get(trigger.event()));
     return event.condition() == null
+        && windows.windows.isEmpty()
         && event.schema().fields().stream().noneMatch(EventSchema.Field::isPresence);
   }
 
@@ -333,10 +362,7 @@ final class RuleChecker {
       return line;
     }
     conditions.put(event.name(), condition);
-    Expr guard =
-        line.guard() == null
-            ? condition
-            : new Expr.Binary(Expr.Operator.AND, condition, line.guard(), FieldType.BOOL);
+    Expr guard = Expr.both(condition, line.guard());
     return new Transition(
         line.triggers(), guard, line.assignments(), line.failure(), line.target(), line.place());
   }
@@ -395,7 +421,7 @@ final class RuleChecker {
   private static List<Expr> message(List<Syntax.Term> parts, TermChecker terms) {
     List<Expr> checked = new ArrayList<>();
     for (Syntax.Term part : parts) {
-      Expr expr = terms.check(part);
+      Expr expr = terms.checkShown(part);
       if (expr != null) {
         checked.add(expr);
       }

@@ -120,6 +120,11 @@ public final class RuleCompiler {
     refuseIf(parameters > Rule.MAX_PARAMETERS, name, "a rule", Rule.MAX_PARAMETERS + " parameters");
     refuseIf(states > Rule.MAX_STATES, name, "a rule", Rule.MAX_STATES + " states");
     refuseIf(variables > Rule.MAX_VARIABLES, name, "a rule", Rule.MAX_VARIABLES + " variables");
+    refuseIf(
+        declared.machine().windows().size() > Rule.MAX_WINDOWS,
+        name,
+        "a rule",
+        Rule.MAX_WINDOWS + " windows");
     if (declared.form() != null
         && declared.form().sentence() instanceof Form.Distinct distinct
         && !countsText(distinct)) {

@@ -2,6 +2,7 @@ package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +43,28 @@ final class Syntax {
     }
   }
 
-  /** A rule's variables and states, and pairs of events that a shorthand needs to agree. */
-  record Machine(List<VarDecl> variables, List<StateDecl> states, List<Covers> covers) {}
+  /**
+   * A rule's variables, windows and states, and pairs of events that a shorthand needs to agree.
+   */
+  record Machine(
+      List<VarDecl> variables,
+      List<WindowDecl> windows,
+      List<StateDecl> states,
+      List<Covers> covers) {}
 
   /** Demands that {@code later} binds every parameter that {@code earlier} does. */
   record Covers(EventRef later, EventRef earlier) {}
 
   record VarDecl(Typed variable, Constant initial) {}
+
+  /** A window. A count has no field. */
+  record WindowDecl(
+      Token name,
+      Window.Kind kind,
+      List<EventRef> events,
+      @Nullable Token field,
+      @Nullable Term condition,
+      long durationNs) {}
 
   record StateDecl(Token name, List<LineDecl> on, List<LineDecl> after) {}
 

@@ -4,9 +4,11 @@ import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Wildcards;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Term;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -35,6 +37,11 @@ final class TermChecker {
   /** The event whose optional fields count, of those that the line names. */
   private @Nullable EventSchema subject;
 
+  private Map<String, WindowChecker.InLine> windows = Map.of();
+
+  /** Why the line cannot read the rule's windows, if it cannot. */
+  private @Nullable String withoutWindows;
+
   /** The optional values that are present wherever evaluation has got this far. */
   private Set<String> present = Set.of();
 
@@ -60,6 +67,18 @@ final class TermChecker {
   /** Goes on for one of the line's events. */
   void setSubject(EventSchema event) {
     subject = event;
+  }
+
+  /** Goes on with some windows. With an objection, reading one is an error. */
+  void setWindows(Map<String, WindowChecker.InLine> readable, @Nullable String objection) {
+    windows = readable;
+    withoutWindows = objection;
+  }
+
+  /** Checks a part of a message, which shows a sum that does not fit as the most that does. */
+  @Nullable Expr checkShown(Term term) {
+    Expr expr = check(term);
+    return expr instanceof Expr.Binary sum && Window.isExcess(sum.right()) ? sum.left() : expr;
   }
 
   /** Goes on for what is evaluated only if a condition has come out one way. */
@@ -132,13 +151,27 @@ final class TermChecker {
           "'" + name + "' may be absent here",
           "test it first, as in: if has(" + name + ") and ...");
     }
-    return value;
+    WindowChecker.InLine readable = windows.get(name);
+    if (value == null || readable == null || readable.window().kind() != Window.Kind.SUM) {
+      return value;
+    }
+    FieldType type = value.type();
+    Expr sum = new Expr.Binary(Operator.ADD, value, readable.window().excess(), type);
+    // Inside a rounding function only a rounded result can overflow.
+    return roundings == 0
+        ? sum
+        : new Expr.Round(
+            Expr.Rounding.FLOOR, sum, type == FieldType.INT ? 0 : Values.DECIMAL_PLACES, type);
   }
 
   private boolean mayBeAbsent(Expr value) {
-    return value instanceof Expr.FieldRef field
-        && subject != null
-        && subject.isOptional(subject.indexOf(field.name()));
+    if (!(value instanceof Expr.FieldRef field) || subject == null) {
+      return false;
+    }
+    WindowChecker.InLine window = windows.get(field.name());
+    return window != null
+        ? window.mayBeAbsent()
+        : subject.isOptional(subject.indexOf(field.name()));
   }
 
   private @Nullable Expr has(Syntax.Has term) {
@@ -201,6 +234,15 @@ final class TermChecker {
     if (variable != null) {
       return variable;
     }
+    WindowChecker.InLine readable = windows.get(name);
+    if (readable != null && withoutWindows != null) {
+      return error(
+          term,
+          "'" + name + "' is a window, and " + withoutWindows,
+          "keep it in a variable, in a line of an event that has every parameter");
+    } else if (readable != null) {
+      return new Expr.FieldRef(name, readable.window().type());
+    }
     for (EventSchema event : events) {
       if (event.indexOf(name) >= 0) {
         return field(term, event);
@@ -223,7 +265,8 @@ final class TermChecker {
       return null;
     }
     List<String> known = new ArrayList<>(variables.keySet());
-    events.forEach(event -> event.fields().forEach(field -> known.add(field.name())));
+    known.addAll(windows.keySet());
+    events.forEach(event -> event.declaredFields().forEach(field -> known.add(field.name())));
     String fix = "declare it as a variable or a field; a string needs \"quotes\"";
     return error(term, "unknown name '" + name + "'", Spelling.suggest(name, known, fix));
   }

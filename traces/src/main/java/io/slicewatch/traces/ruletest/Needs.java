@@ -1,10 +1,6 @@
 package io.slicewatch.traces.ruletest;
 
-import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.State;
-import io.slicewatch.rules.ast.Transition;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.EventSchema;
 import java.util.HashSet;
 import java.util.List;
@@ -18,25 +14,8 @@ final class Needs {
 
   static Set<String> fields(List<Rule> rules, EventSchema event) {
     Set<String> needed = new HashSet<>();
-    for (Rule rule : rules) {
-      for (State state : rule.states()) {
-        for (Transition line : state.on()) {
-          for (Trigger trigger : line.triggers()) {
-            if (trigger.event().equals(event.name())) {
-              needed.addAll(trigger.fieldByParameter().values());
-              line.forEachExpr(expr -> add(expr, needed));
-            }
-          }
-        }
-      }
-    }
-    needed.removeIf(name -> event.isOptional(event.indexOf(name)));
+    rules.forEach(rule -> needed.addAll(rule.fieldsUsed(event.name())));
+    needed.removeIf(name -> event.indexOf(name) < 0 || event.isOptional(event.indexOf(name)));
     return needed;
-  }
-
-  private static void add(Expr expr, Set<String> needed) {
-    if (expr instanceof Expr.FieldRef field) {
-      needed.add(field.name());
-    }
   }
 }

@@ -1,0 +1,256 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.rules.ast.Window;
+import io.slicewatch.rules.program.Condition;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Varints;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One rule version's windows, for all the bindings of one engine. */
+final class RuleWindows {
+  final SpillingMap map;
+
+  private final Engine engine;
+  private final int rule;
+  private final Frame frame;
+  private final ByteWriter fields = new ByteWriter(64);
+  private WindowPlan plan;
+  private Map<Binding, BindingWindows> open = new LinkedHashMap<>();
+
+  /** The steps that have been looked ahead at, and that the rule's rows have yet to reach. */
+  private final ArrayDeque<WindowStep> coming = new ArrayDeque<>();
+
+  private @Nullable WindowStep current;
+  private int[] offsets = {};
+
+  RuleWindows(Engine engine, int rule, Room room, Frame scratch) {
+    this.engine = engine;
+    this.rule = rule;
+    this.frame = scratch;
+    this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
+    this.plan = new WindowPlan(engine.program().rule(rule));
+  }
+
+  /** The plan for steps at a time, which knows of no later edit. */
+  private WindowPlan plan(long timeNs) {
+    RuleVersion version = engine.program().rule(rule).asOf(timeNs);
+    if (!plan.version.equals(version)) {
+      plan = new WindowPlan(version);
+    }
+    return plan;
+  }
+
+  /** Forgets what has been looked ahead at. Nothing may have been applied since the last cut. */
+  void forgetStretch() {
+    open = new LinkedHashMap<>();
+    coming.clear();
+    current = null;
+  }
+
+  /** Takes in an event of a stretch, or one from around it, before the rule's rows do. */
+  void lookAt(Route route, Binding binding, EventBlock block, int event) {
+    WindowStep step = enter(route, binding, block, event);
+    if (step.timeNs > engine.cutNs(rule)) {
+      coming.add(step);
+    } else {
+      step.owner.reached++;
+    }
+  }
+
+  /** Takes in the event that the rule's rows are about to. It may be given again. */
+  void apply(Route route, EventBlock block, int event) {
+    WindowStep step = current;
+    if (step == null || !step.isOf(route, block, event)) {
+      step = coming.peek();
+      step =
+          step != null && step.isOf(route, block, event)
+              ? coming.remove()
+              : enter(route, Binding.of(route, block, event), block, event);
+      current = step;
+      reach(step, (block.flags(event) & EventBlock.LATE) != 0);
+    }
+    block.setWindowStep(event, route, step);
+  }
+
+  private WindowStep enter(Route route, Binding binding, EventBlock block, int event) {
+    BindingWindows owner =
+        open.computeIfAbsent(binding, _ -> new BindingWindows(binding, plan, map));
+    WindowStep step = new WindowStep(owner, route, engine.sources(), block, event);
+    byte[] bytes = block.bytes(event);
+    int offset = block.offset(event);
+    offsets =
+        offsets.length < route.type().fieldTypes().length
+            ? new int[route.type().fieldTypes().length]
+            : offsets;
+    fields.clear();
+    fields.writeRaw(
+        bytes, offset, route.type().locateFields(bytes, offset, step.isDropped, offsets) - offset);
+    List<WindowPlan.@Nullable Intake> intakes = plan.intakes(route);
+    for (int window = 0; window < owner.logs.length; window++) {
+      WindowLog log = owner.logs[window];
+      WindowPlan.Intake intake = intakes.get(window);
+      if (intake != null) {
+        classify(step, window, intake, block, event);
+      }
+      long own = step.hasEntered(window) ? 1 : 0;
+      if (step.timeNs <= engine.cutNs(rule)) {
+        // It is in the log already.
+        long before =
+            owner.steps.isEmpty()
+                ? log.firstFrom(step.timeNs, log.size())
+                : owner.steps.getLast().ends[window];
+        step.ends[window] = Math.min(log.size(), before + own);
+      } else {
+        if (intake != null && own > 0) {
+          log.add(
+              step.timeNs,
+              step.errorNs(),
+              intake.field() < 0 ? 0 : Varints.readSigned(bytes, offsets[intake.field()]));
+        }
+        step.ends[window] = log.size();
+      }
+      writeValue(step, window);
+    }
+    step.fields = fields.toArray();
+    owner.steps.add(step);
+    owner.worstErrorNs = Math.max(owner.worstErrorNs, step.errorNs());
+    owner.hasDrops |= step.mayHaveEntered != 0;
+    block.setWindowStep(event, route, step);
+    return step;
+  }
+
+  /** A lost event is known to have happened, so it counts if nothing else about it matters. */
+  private void classify(
+      WindowStep step, int window, WindowPlan.Intake intake, EventBlock block, int event) {
+    Condition condition = intake.condition();
+    boolean isSure =
+        !step.isDropped
+            || (block.flags(event) == EventBlock.LOST && condition == null && intake.field() < 0);
+    if (isSure && condition != null) {
+      if (condition.rejects(block.bytes(event), block.offset(event), frame)) {
+        return;
+      }
+      isSure = !frame.overflowed();
+    }
+    step.entered |= isSure ? 1 << window : 0;
+    step.mayHaveEntered |= isSure ? 0 : 1 << window;
+  }
+
+  private void writeValue(WindowStep step, int window) {
+    WindowLog log = step.owner.logs[window];
+    WindowRange range = new WindowRange(log);
+    range.add(step.owner.start(window, step.timeNs), step.ends[window], true);
+    fields.writeSigned(range.value().low());
+    if (log.window.kind() == Window.Kind.SUM) {
+      fields.writeSigned(range.second().low());
+    } else if (log.window.kind().mayBeAbsent()) {
+      fields.writeVarint(range.second().low());
+    }
+  }
+
+  private void reach(WindowStep step, boolean isLate) {
+    BindingWindows owner = step.owner;
+    owner.reached = step.place + 1;
+    for (int window = 0; window < owner.logs.length; window++) {
+      WindowLog log = owner.logs[window];
+      log.applied = step.ends[window];
+      if ((step.mayHaveEntered >>> window & 1) != 0) {
+        log.lastDropNs = Math.max(log.lastDropNs, step.latestNs);
+      }
+    }
+    if (!plan.steers) {
+      return;
+    }
+    StepRanges ranges = new StepRanges(plan(step.timeNs), step);
+    // A late event may have been in the windows of steps that have been taken.
+    boolean isInDoubt =
+        step.isDropped ? isLate && step.mayHaveEntered != 0 : !ranges.isSettled(false);
+    if (isInDoubt || ranges.mayWrite()) {
+      if (!owner.isInRunAt(step.timeNs, plan)) {
+        owner.runFromNs = step.timeNs;
+        owner.isRunInDoubt = false;
+      }
+      owner.runUntilNs = step.timeNs;
+      owner.isRunInDoubt |= isInDoubt;
+    }
+  }
+
+  /** See {@link Windows#doubt}. */
+  WindowDoubt doubt(Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
+    WindowPlan now = plan(timeNs);
+    BindingWindows owner =
+        step != null
+            ? step.owner
+            : open.computeIfAbsent(binding, _ -> new BindingWindows(binding, now, map));
+    boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
+    boolean isSettled = !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs);
+    boolean needsEveryEvent = now.steers;
+    if (step != null && isSettled) {
+      StepRanges ranges = new StepRanges(now, step);
+      boolean holdsAnyway = !now.steers && ranges.isSettled(true);
+      needsEveryEvent = !holdsAnyway;
+      isSettled = holdsAnyway || ranges.isSettled(false);
+    }
+    long reachNs =
+        now.steers
+            ? Times.plus(now.longestNs, Times.plus(now.quietLifeNs, WindowPlan.SLACK_NS))
+            : now.longestNs;
+    long fromNs = isInRun ? owner.runFromNs : step != null ? step.earliestNs : timeNs;
+    return new WindowDoubt(
+        isSettled ? null : WindowDoubt.UNSETTLED,
+        needsEveryEvent ? now.eventsFed() : List.of(),
+        Math.max(0, Times.plus(fromNs, -reachNs)));
+  }
+
+  /**
+   * Whether an event that is later in the trace, and reads a window, may have come before a failure
+   * of a rule with instances. Races try it with its stamped values, which it would not then have.
+   */
+  private boolean mayBeOvertaken(BindingWindows owner, @Nullable WindowStep step, long latestNs) {
+    if (!plan.keepsInstances || (step != null && plan.countsLikeEvents)) {
+      return false;
+    }
+    Stream<WindowStep> racers =
+        step != null
+            ? new StepRanges(plan, step).laterRacers()
+            : owner.steps.subList(owner.reached, owner.steps.size()).stream()
+                .takeWhile(later -> later.timeNs - owner.worstErrorNs < latestNs)
+                .filter(later -> later.earliestNs < latestNs);
+    return racers.anyMatch(later -> plan.readsWindow(later.route.trigger()));
+  }
+
+  /** Stores what the rule has had up to its new cut, and forgets what can no longer matter. */
+  void advanced(long cutNs) {
+    if (current != null && current.timeNs > cutNs) {
+      return;
+    }
+    open.values().forEach(owner -> owner.save(plan, cutNs));
+    forgetStretch();
+    for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
+      List<Binding> due = new ArrayList<>();
+      doneNs = map.forEachDue(doneNs, cutNs, due::add);
+      due.forEach(binding -> new BindingWindows(binding, plan, map).save(plan, cutNs));
+      relieve();
+    }
+    map.trim();
+  }
+
+  void relieve() {
+    map.relieve(engine.spillSpace().budget().isNearlyFull());
+  }
+}

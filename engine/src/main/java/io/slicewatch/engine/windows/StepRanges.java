@@ -1,0 +1,220 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Reckoner;
+import io.slicewatch.engine.gaps.Value;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Window;
+import io.slicewatch.wire.EventSchema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks whether one step's lines come out the same over all the values that its windows may truly
+ * have. The lines of every state count, with any variables, since the instance may be in doubt too.
+ */
+final class StepRanges {
+  private final WindowPlan plan;
+  private final WindowStep step;
+  private final BindingWindows owner;
+  private final Reckoner reckoner;
+  private final Value[] variables;
+  private final Map<String, Value> fields;
+
+  StepRanges(WindowPlan plan, WindowStep step) {
+    this.plan = plan;
+    this.step = step;
+    this.owner = step.owner;
+    this.reckoner =
+        new Reckoner(Value.between(step.earliestNs, Math.max(step.timeNs, step.latestNs)));
+    this.variables =
+        plan.version.written().variables().stream()
+            .map(each -> Value.any(each.type()))
+            .toArray(Value[]::new);
+    this.fields =
+        step.isDropped
+            ? new HashMap<>()
+            : Value.ofFields(step.route.stepType(), step.fields, 0, false);
+  }
+
+  /**
+   * Whether error bounds and dropped events change nothing. A first try takes every entry that is
+   * near an end of a window as unsure, at a fixed cost. Only a step near a limit needs each
+   * weighed.
+   *
+   * @param hasGap whether any other events may be in the windows too
+   */
+  boolean isSettled(boolean hasGap) {
+    return !plan.readsWindow(step.route.trigger())
+        || holdsThroughout(hasGap, false)
+        || holdsThroughout(hasGap, true);
+  }
+
+  /** Whether the step may change an instance in some state. Ask this once it {@link #isSettled}. */
+  boolean mayWrite() {
+    return plan.lines(step.route.trigger()).stream()
+        .anyMatch(line -> WindowPlan.writes(line) && mayHold(line.guard()));
+  }
+
+  private boolean holdsThroughout(boolean hasGap, boolean weighsEach) {
+    List<Window> inexact = new ArrayList<>();
+    for (int index = 0; index < owner.logs.length; index++) {
+      WindowRange range = range(index, weighsEach);
+      if (hasGap || mayHaveDrop(index)) {
+        range.open();
+      }
+      Window window = plan.windows.get(index);
+      List<EventSchema.Field> names = window.fields();
+      fields.put(names.getLast().name(), range.second());
+      fields.put(names.getFirst().name(), range.value());
+      if (!range.value().isExact() || (names.size() > 1 && !range.second().isExact())) {
+        inexact.add(window);
+      }
+      if (window.kind() == Window.Kind.SUM && !range.second().isExact()) {
+        return false;
+      }
+    }
+    for (Transition line :
+        inexact.isEmpty() ? List.<Transition>of() : plan.lines(step.route.trigger())) {
+      if (!isSame(line.guard(), inexact)
+          || (mayHold(line.guard())
+              && !line.assignments().stream().allMatch(set -> isSame(set.value(), inexact)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayHold(@Nullable Expr guard) {
+    return guard == null || !Value.FALSE.equals(valueOf(guard));
+  }
+
+  /** Whether an expression's value does not depend on where in their ranges some windows are. */
+  private boolean isSame(@Nullable Expr expr, List<Window> inexact) {
+    if (expr == null || inexact.stream().noneMatch(window -> window.isReadIn(expr))) {
+      return true;
+    }
+    Value value = valueOf(expr);
+    return (value != null && value.isExact())
+        || switch (expr) {
+          case Expr.Not not -> isSame(not.operand(), inexact);
+          case Expr.Binary binary ->
+              isSame(binary.left(), inexact) && isSame(binary.right(), inexact);
+          default -> false;
+        };
+  }
+
+  private @Nullable Value valueOf(Expr expr) {
+    return reckoner.value(expr, new Reckoner.Facts(variables, fields));
+  }
+
+  private boolean mayHaveDrop(int window) {
+    WindowLog log = owner.logs[window];
+    return log.lastDropNs >= Times.plus(step.earliestNs, -log.window.durationNs())
+        || (owner.hasDrops
+            && laterRacers().anyMatch(later -> (later.mayHaveEntered >>> window & 1) != 0));
+  }
+
+  /** The steps that are later in the trace, and may have come first. */
+  Stream<WindowStep> laterRacers() {
+    return owner.steps.subList(step.place + 1, owner.steps.size()).stream()
+        .takeWhile(later -> later.timeNs - owner.worstErrorNs < step.latestNs)
+        .filter(later -> !step.precedes(later));
+  }
+
+  private WindowRange range(int window, boolean weighsEach) {
+    WindowLog log = owner.logs[window];
+    WindowRange range = new WindowRange(log);
+    long end = step.ends[window];
+    long start = Math.min(end, owner.start(window, step.timeNs));
+    long errorNs = log.worstErrorNs;
+    if (errorNs == 0 && step.errorNs() == 0) {
+      range.add(start, end, true);
+      return range;
+    }
+    boolean isAlike = plan.countsLikeEvents && step.hasEntered(window);
+    // An event that is like its racers stands for whichever of them truly had its place.
+    long earliestNs = isAlike ? step.timeNs - errorNs : step.earliestNs;
+    long latestNs = isAlike ? step.timeNs + errorNs : step.latestNs;
+    long durationNs = log.window.durationNs();
+    long own = step.hasEntered(window) ? end - 1 : end;
+    long first = Math.min(own, log.firstFrom(Times.plus(earliestNs - errorNs, -durationNs), start));
+    long sureFrom =
+        Math.min(own, log.firstFrom(Times.plus(latestNs + errorNs, -durationNs), start));
+    long sureEnd =
+        isAlike ? own : Math.clamp(log.firstFrom(earliestNs - errorNs, end), sureFrom, own);
+    long last = isAlike ? end : Math.max(end, log.firstFrom(latestNs + errorNs + 1, end));
+    range.add(sureFrom, sureEnd, true);
+    range.add(own, end, true);
+    if (!weighsEach) {
+      range.add(first, sureFrom, false);
+      range.add(sureEnd, own, false);
+      range.add(end, last, false);
+    } else if (isAlike) {
+      weighAlike(range, log, first, sureFrom, own);
+    } else {
+      weighEach(range, window, first, sureFrom, sureEnd);
+    }
+    return range;
+  }
+
+  /**
+   * The kth of some events in the true order is no further from the kth in the trace than the worst
+   * bound among their neighbours. So that bound is all that matters at each end of the window.
+   */
+  private void weighAlike(WindowRange range, WindowLog log, long first, long sureFrom, long own) {
+    long earliestNs = step.earliestNs;
+    long latestNs = step.latestNs;
+    for (long entry = log.firstFrom(step.timeNs - log.worstErrorNs, own); entry < own; entry++) {
+      latestNs = Math.max(latestNs, log.timeNs(entry) + log.errorNs(entry));
+    }
+    for (WindowStep later : laterRacers().filter(each -> each.hasEntered(0)).toList()) {
+      earliestNs = Math.min(earliestNs, later.earliestNs);
+    }
+    boolean isShort = earliestNs < Times.plus(latestNs, -log.window.durationNs());
+    for (long entry = first; entry < sureFrom; entry++) {
+      if (mayBeInside(log, entry, earliestNs)) {
+        range.add(entry, entry + 1, !isShort && isInside(log, entry, latestNs));
+      }
+    }
+  }
+
+  private void weighEach(WindowRange range, int window, long first, long sureFrom, long sureEnd) {
+    WindowLog log = owner.logs[window];
+    Set<Long> racers = new HashSet<>();
+    for (int place = step.place - 1;
+        place >= 0 && owner.steps.get(place).timeNs + owner.worstErrorNs > step.earliestNs;
+        place--) {
+      WindowStep earlier = owner.steps.get(place);
+      if (earlier.hasEntered(window) && !earlier.precedes(step)) {
+        racers.add(earlier.ends[window] - 1);
+      }
+    }
+    long own = step.ends[window] - (step.hasEntered(window) ? 1 : 0);
+    LongStream.concat(LongStream.range(first, sureFrom), LongStream.range(sureEnd, own))
+        .filter(entry -> mayBeInside(log, entry, step.earliestNs))
+        .forEach(entry ->
+            range.add(
+                entry, entry + 1, !racers.contains(entry) && isInside(log, entry, step.latestNs)));
+    laterRacers()
+        .filter(later -> later.hasEntered(window))
+        .forEach(later -> range.add(later.ends[window] - 1, later.ends[window], false));
+  }
+
+  private static boolean mayBeInside(WindowLog log, long entry, long earliestNs) {
+    return log.timeNs(entry) + log.errorNs(entry)
+        >= Times.plus(earliestNs, -log.window.durationNs());
+  }
+
+  private static boolean isInside(WindowLog log, long entry, long latestNs) {
+    return log.timeNs(entry) - log.errorNs(entry) >= Times.plus(latestNs, -log.window.durationNs());
+  }
+}

@@ -1,0 +1,244 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.Times;
+import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Window;
+import io.slicewatch.rules.program.Condition;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What follows from the text of a rule that has windows. */
+public final class WindowPlan {
+  /** How a route's events enter one window. */
+  record Intake(@Nullable Condition condition, int field) {}
+
+  /** Two steps' bounds together, and as much again for the events that a pass looks back at. */
+  static final long SLACK_NS = 4L * Protocol.MAX_ERROR_NS;
+
+  final RuleVersion version;
+  final List<Window> windows;
+  final long longestNs;
+
+  /** Whether any line changes an instance. */
+  final boolean keepsInstances;
+
+  /** Whether a window's value can decide what becomes of an instance, and not only if it fails. */
+  final boolean steers;
+
+  /**
+   * Whether its one window counts events that its lines cannot tell apart. Their order among
+   * themselves then makes no difference.
+   */
+  final boolean countsLikeEvents;
+
+  /** The longest that an instance lasts without an event of its own binding that changes it. */
+  final long quietLifeNs;
+
+  private final Rule rule;
+  private final List<List<Transition>> linesByTrigger;
+  private final BitSet readers = new BitSet();
+  private final Map<Route, List<@Nullable Intake>> intakes = new HashMap<>();
+
+  /** Takes a version as it is at some time, which leaves out the edits that are still to come. */
+  public WindowPlan(RuleVersion version) {
+    this.version = version;
+    this.rule = version.written();
+    this.windows = rule.windows();
+    this.longestNs = windows.stream().mapToLong(Window::durationNs).max().orElse(0);
+    this.linesByTrigger =
+        rule.triggers().stream()
+            .map(trigger ->
+                version.rule().states().stream().flatMap(state -> lines(state, trigger)).toList())
+            .toList();
+    for (int trigger = 0; trigger < linesByTrigger.size(); trigger++) {
+      readers.set(trigger, lines(trigger).stream().anyMatch(this::readsWindow));
+    }
+    this.keepsInstances =
+        rule.states().stream().flatMap(state -> state.on().stream()).anyMatch(WindowPlan::writes);
+    this.steers =
+        rule.states().stream()
+            .anyMatch(state ->
+                rule.triggers().stream()
+                    .anyMatch(trigger ->
+                        lines(state, trigger)
+                            .dropWhile(line -> !readsWindow(line))
+                            .anyMatch(WindowPlan::writes)));
+    this.countsLikeEvents =
+        windows.size() == 1
+            && windows.getFirst().kind() == Window.Kind.COUNT
+            && (rule.triggers().size() == 1 || rule.outline() != null)
+            && rule.triggers().stream().allMatch(this::isOnlyCounted);
+    boolean isFlat =
+        rule.triggers().stream().allMatch(trigger -> rule.mask(trigger) == rule.fullMask());
+    long[] livesNs = new long[rule.states().size()];
+    boolean restsAtStart =
+        !rule.variables().isEmpty()
+            && rule.states().getFirst().on().stream()
+                .anyMatch(line -> line.target() == Transition.STAY && writes(line));
+    this.quietLifeNs =
+        !isFlat || restsAtStart
+            ? Timer.NEVER
+            : IntStream.range(0, livesNs.length)
+                .mapToLong(state -> lifeAfterNs(state, livesNs))
+                .max()
+                .orElse(0);
+  }
+
+  private static Stream<Transition> lines(State state, Trigger trigger) {
+    return state.on().stream().filter(line -> line.triggers().contains(trigger));
+  }
+
+  /** A trigger's lines in all states, with the rule's edits. */
+  List<Transition> lines(int trigger) {
+    return linesByTrigger.get(trigger);
+  }
+
+  boolean readsWindow(int trigger) {
+    return readers.get(trigger);
+  }
+
+  private boolean readsWindow(Transition line) {
+    return readsWindow(line.guard())
+        || line.assignments().stream().anyMatch(set -> readsWindow(set.value()));
+  }
+
+  private boolean readsWindow(@Nullable Expr expr) {
+    return windows.stream().anyMatch(window -> window.isReadIn(expr));
+  }
+
+  static boolean writes(Transition line) {
+    return line.target() != Transition.STAY || !line.assignments().isEmpty();
+  }
+
+  /** Whether lines take only the trigger's counted events, and read nothing else of them. */
+  private boolean isOnlyCounted(Trigger trigger) {
+    Window window = windows.getFirst();
+    Window.Feed feed = window.feedOf(trigger);
+    List<Expr> counted = Handover.conditions(feed == null ? null : feed.condition());
+    List<Expr> read = new ArrayList<>();
+    for (Transition line :
+        rule.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
+      List<Expr> tests = new ArrayList<>(Handover.conditions(line.guard()));
+      if (!tests.containsAll(counted)) {
+        return false;
+      }
+      tests.removeAll(counted);
+      tests.forEach(test -> test.forEach(read::add));
+      line.assignments().forEach(set -> set.value().forEach(read::add));
+    }
+    return feed != null
+        && read.stream()
+            .noneMatch(part ->
+                part instanceof Expr.Time
+                    || (part instanceof Expr.FieldRef && !window.isReadAs(part)));
+  }
+
+  /** An instance with no variables that is back in the first state is as good as none. */
+  private long lifeAfterNs(int target, long[] livesNs) {
+    if (target <= 0) {
+      boolean isKept =
+          target == 0
+              && !rule.variables().isEmpty()
+              && rule.states().stream()
+                  .flatMap(state -> state.transitions().stream())
+                  .anyMatch(line -> line.target() == 0);
+      return isKept ? Timer.NEVER : 0;
+    } else if (livesNs[target] == 0) {
+      livesNs[target] = Timer.NEVER;
+      State state = rule.states().get(target);
+      if (state.deadline() instanceof Deadline.After after) {
+        long restNs =
+            state.after().stream()
+                .mapToLong(line -> lifeAfterNs(line.target(), livesNs))
+                .max()
+                .orElse(0);
+        livesNs[target] = Times.plus(restNs, after.durationNs());
+      }
+    }
+    return livesNs[target];
+  }
+
+  /** For each window, how a route's events enter it, or null if they do not. */
+  List<@Nullable Intake> intakes(Route route) {
+    return intakes.computeIfAbsent(route, this::compile);
+  }
+
+  private List<@Nullable Intake> compile(Route route) {
+    List<@Nullable Intake> compiled = new ArrayList<>();
+    for (Window window : windows) {
+      Window.Feed feed = window.feedOf(rule.triggers().get(route.trigger()));
+      compiled.add(
+          feed == null
+              ? null
+              : new Intake(
+                  feed.condition() == null
+                      ? null
+                      : new Condition(feed.condition(), route.type().declaration()),
+                  feed.field() == null ? -1 : route.type().schema().indexOf(feed.field().name())));
+    }
+    return compiled;
+  }
+
+  /** The events that enter some window. */
+  List<String> eventsFed() {
+    return rule.triggers().stream().filter(rule::feedsWindow).map(Trigger::event).toList();
+  }
+
+  /**
+   * Whether more events of some types, no later than a time, could have spared a failure through a
+   * window.
+   */
+  public boolean couldSpare(List<String> types, long lastNs, long failedNs) {
+    boolean isInReach = steers || failedNs <= Times.plus(lastNs, Times.plus(longestNs, SLACK_NS));
+    return isInReach
+        && windows.stream()
+            .filter(window ->
+                window.feeds().stream().anyMatch(feed -> types.contains(feed.trigger().event())))
+            .anyMatch(window ->
+                steers
+                    || linesByTrigger.stream()
+                        .flatMap(List::stream)
+                        .anyMatch(line -> !failsAllTheMore(line, window)));
+  }
+
+  private static boolean failsAllTheMore(Transition line, Window window) {
+    return line.guard() == null
+        || !window.isReadIn(line.guard())
+        || (line.failure() != null && keepsHolding(line.guard(), window));
+  }
+
+  /** Whether a test that holds still does with more events in a window. */
+  private static boolean keepsHolding(Expr test, Window window) {
+    if (!window.isReadIn(test) || window.isReadAs(test)) {
+      return true;
+    }
+    boolean falls = window.kind() == Window.Kind.MIN;
+    return test instanceof Expr.Binary binary
+        && switch (binary.operator()) {
+          case AND, OR ->
+              keepsHolding(binary.left(), window) && keepsHolding(binary.right(), window);
+          case GREATER, GREATER_OR_EQUAL -> window.isReadAs(falls ? binary.right() : binary.left());
+          case LESS, LESS_OR_EQUAL -> window.isReadAs(falls ? binary.left() : binary.right());
+          default -> false;
+        }
+        && (binary.left().type() == FieldType.BOOL
+            || window.isReadIn(binary.left()) != window.isReadIn(binary.right()));
+  }
+}

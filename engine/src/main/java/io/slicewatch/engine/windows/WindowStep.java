@@ -1,0 +1,91 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Tags;
+
+/**
+ * One event of one binding, through one route, and where it lies in each of the binding's windows.
+ */
+public final class WindowStep {
+  final BindingWindows owner;
+  final Route route;
+  final long timeNs;
+  final long earliestNs;
+  final long latestNs;
+
+  /** Whether it was lost or late. */
+  final boolean isDropped;
+
+  /** Its place among its owner's steps. */
+  final int place;
+
+  /** By window, how many entries there are up to and including its own. */
+  final long[] ends;
+
+  /**
+   * The windows in which it has an entry, and those that it may have entered without one, as bits.
+   */
+  int entered;
+
+  int mayHaveEntered;
+
+  /** The event's fields and the windows' values, as {@link Route#stepType} has them. */
+  byte[] fields = {};
+
+  private final int source;
+  private final long sequence;
+  private final long incarnation;
+  private final long nameInTags;
+  private final long tagNs;
+  private final long tagGiver;
+
+  WindowStep(BindingWindows owner, Route route, Sources sources, EventBlock block, int event) {
+    this.owner = owner;
+    this.route = route;
+    this.timeNs = block.timeNs(event);
+    long movedNs = timeNs - block.originalTimeNs(event);
+    this.earliestNs = block.earliestNs(event) - movedNs;
+    this.latestNs = block.latestNs(event) - movedNs;
+    this.isDropped = block.flags(event) != 0;
+    this.place = owner.steps.size();
+    this.ends = new long[owner.logs.length];
+    this.source = block.source(event);
+    this.sequence = block.sequence(event);
+    this.incarnation = sources.incarnation(source);
+    this.nameInTags = sources.nameInTags(source);
+    this.tagNs = block.tagNs(event);
+    this.tagGiver = block.tagGiver(event);
+  }
+
+  /** What the event's lines read. The caller must not change the array. */
+  public byte[] fields() {
+    return fields;
+  }
+
+  boolean isOf(Route other, EventBlock block, int event) {
+    return timeNs == block.timeNs(event)
+        && sequence == block.sequence(event)
+        && source == block.source(event)
+        && route.trigger() == other.trigger();
+  }
+
+  long errorNs() {
+    return Math.max(timeNs - earliestNs, latestNs - timeNs);
+  }
+
+  boolean hasEntered(int window) {
+    return (entered >>> window & 1) != 0;
+  }
+
+  /**
+   * Whether bounds, a source or a tag show that this came before one that is later in the trace.
+   */
+  boolean precedes(WindowStep later) {
+    return latestNs <= later.earliestNs
+        || (incarnation == later.incarnation && Sources.isOrdered(incarnation))
+        || (source == later.source && sequence == later.sequence)
+        || Tags.proves(later.tagNs, later.tagGiver, timeNs, incarnation, nameInTags);
+  }
+}

@@ -1,0 +1,146 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One engine's sliding windows.
+ *
+ * <p>A window belongs to a binding and not to an instance, so it is kept beside the rows. Just
+ * before a step, each window's value is appended to the event as a field. Rows, races and gaps then
+ * treat the rule like any other, with the values that the stamped order gives. That the true values
+ * may differ is weighed only when a step fails, or where a window steers an instance: see {@link
+ * #doubt}.
+ *
+ * <p>What windows hold is off the heap between stretches, counts as the engine's memory, and goes
+ * to disk when that is short. A rule with no window costs nothing here.
+ */
+public final class Windows {
+  private final Engine engine;
+  private final Room room = new Room();
+  private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
+  private final BitSet windowed = new BitSet();
+  private int rulesSeen;
+  private @Nullable Frame frame;
+
+  public Windows(Engine engine) {
+    this.engine = engine;
+  }
+
+  /**
+   * Gives values to the events that races are about to be tried with. Returns how far the rules may
+   * go, which is short of any step that an event past the horizon could have come before.
+   *
+   * @see io.slicewatch.engine.Lookahead#prepare
+   */
+  public long lookAhead(EventBlock around, BitSet rules, long stopNs, long horizonNs) {
+    Program program = engine.program();
+    for (; rulesSeen < program.rules().size(); rulesSeen++) {
+      windowed.set(rulesSeen, program.rule(rulesSeen).hasWindows());
+    }
+    if (!windowed.intersects(rules)) {
+      return stopNs;
+    }
+    windowed.stream().filter(rules::get).forEach(rule -> of(rule).forgetStretch());
+    long untilNs = stopNs;
+    for (int event = 0; event < around.size(); event++) {
+      long timeNs = around.timeNs(event);
+      for (Route route : program.type(around.type(event)).routes()) {
+        int rule = route.rule().index();
+        if (route.hasWindows() && rules.get(rule) && route.appliesAt(timeNs)) {
+          Binding binding = Binding.of(route, around, event);
+          if (engine.range().overlaps(binding.range(program, route.rule()))) {
+            of(rule).lookAt(route, binding, around, event);
+            boolean isOpen = timeNs > engine.cutNs(rule) && around.latestNs(event) > horizonNs;
+            untilNs = isOpen ? Math.min(untilNs, timeNs - 1) : untilNs;
+          }
+        }
+      }
+    }
+    return untilNs;
+  }
+
+  /** Enters an event in its windows, just before its step, and gives the block its values. */
+  public void apply(Route route, EventBlock block, int event) {
+    if (route.appliesAt(block.timeNs(event))) {
+      of(route.rule().index()).apply(route, block, event);
+    }
+  }
+
+  /**
+   * Says what a rule's windows leave open about a failure, while its step is being taken.
+   *
+   * @param step null for a deadline, or for an event that binds only some parameters
+   * @param latestNs the last moment at which that may truly have come
+   */
+  public WindowDoubt doubt(
+      int rule, Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
+    return of(rule).doubt(binding, step, timeNs, latestNs);
+  }
+
+  /** Hears that a rule's cut has moved. No address of a row may be held. */
+  public void advanced(int rule, long cutNs) {
+    RuleWindows windows = byRule.isEmpty() ? null : byRule.get(rule);
+    if (windows != null && cutNs >= engine.program().rule(rule).untilNs()) {
+      byRule.remove(rule);
+      windows.map.clear();
+    } else if (windows != null) {
+      windows.advanced(cutNs);
+    }
+  }
+
+  private RuleWindows of(int rule) {
+    Frame scratch = frame == null ? new Frame() : frame;
+    frame = scratch;
+    return byRule.computeIfAbsent(rule, _ -> new RuleWindows(engine, rule, room, scratch));
+  }
+
+  /** Copies the windows of the bindings in part of the engine's range. */
+  public SavedEntries snapshotEntries(PositionRange part) {
+    SavedEntries saved = new SavedEntries(room);
+    byRule.forEach((rule, windows) -> saved.add(rule, 0, windows.map, isIn(part, rule)));
+    return saved;
+  }
+
+  /** Takes in one piece of those. */
+  public void restoreEntries(byte[] piece) {
+    ByteReader in = new ByteReader(piece, 0, piece.length);
+    int rule = in.readCount();
+    if (rule >= engine.program().rules().size() || in.readCount() != 0) {
+      throw new IllegalArgumentException("a snapshot has windows of a rule that the program lacks");
+    }
+    of(rule).map.read(in, isIn(engine.range(), rule));
+    of(rule).relieve();
+  }
+
+  private Predicate<Binding> isIn(PositionRange part, int rule) {
+    Program program = engine.program();
+    RuleVersion version = program.rule(rule);
+    return key -> part.overlaps(key.project(version.fullMask()).range(program, version));
+  }
+
+  /** Returns the memory that is held. */
+  public long bytes() {
+    return room.usedBytes();
+  }
+
+  /** Frees what is held. */
+  public void close() {
+    byRule.values().forEach(windows -> windows.map.clear());
+    byRule.clear();
+  }
+}

@@ -1,0 +1,141 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Gap;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Windows under error bounds, drops and gaps. Times are in ms. */
+class WindowScenariosTest extends StampedScenarios {
+  private static final String EVENTS = "event a(k: key, j: key, n: int) event b(k: key, j: key, n: int) ";
+  private static final String SUM = stateless("sum(a.n)", "on a if w > 200");
+  private static final String COUNT = stateless("count(a)", "on a if w > 2");
+  private static final String ONCE =
+      EVENTS
+          + """
+          rule r per k {
+            window w = sum(a.n) in any 4s
+            state start   { on a if w > 200 fail "too much" -> alerted }
+            state alerted { after 1s -> done }
+          }
+          """;
+
+  private static String stateless(String window, String line) {
+    return EVENTS + "rule r per k { window w = %s in any 4s state s { %s fail \"x\" } }".formatted(window, line);
+  }
+
+  private void silent(long fromMs, long untilMs, boolean wasEmpty) {
+    notice(new GapNotice.Opened(at(fromMs), new Gap(9, "quiet", List.of("a"), at(fromMs), Gap.Reason.SILENT)));
+    notice(new GapNotice.Ended(at(untilMs), 9, at(untilMs), wasEmpty));
+  }
+
+  @Test
+  void aWindowIncludesBothItsEnds() {
+    emit(1000, 0, "x", "a", 150);
+    emit(5000, 0, "y", "a", 51);
+    emit(9001, 0, "y", "a", 150);
+
+    assertThat(failures(SUM)).containsExactly("violation 5000");
+  }
+
+  @Test
+  void anEventWithinItsBoundOfTheFarEndMakesASuspect() {
+    emit(1000, 2, "x", "a", 150);
+    emit(4990, 2, "y", "a", 51);
+    emit(4999, 2, "y", "a", 1);
+
+    assertThat(failures(SUM)).containsExactly("violation 4990", "suspect 4999");
+  }
+
+  @Test
+  void oneSourcesBurstIsInOrder() {
+    IntStream.range(0, 4).forEach(_ -> emit(1000, 2, "x", "a", 60));
+
+    assertThat(failures(SUM)).containsExactly("violation 1000");
+    assertThat(failures(ONCE)).containsExactly("violation 1000");
+  }
+
+  @Test
+  void racingAmountsMakeASuspectOnlyNearTheLimit() {
+    emit(1000, 2, "x", "a", 150);
+    emit(1001, 2, "y", "a", 100);
+    emit(2000, 2, "x", "a", 1);
+    emit(2001, 2, "y", "a", -10);
+    emit(3000, 2, "x", "a", 1);
+    emit(3001, 2, "y", "a", -100);
+
+    assertThat(failures(SUM))
+        .containsExactly("suspect 1001", "violation 2000", "violation 2001", "suspect 3000");
+  }
+
+  @Test
+  void eventsThatAreOnlyCountedMayRace() {
+    List.of("w", "x", "y", "z").forEach(source -> emit(1000, 2, source, "a"));
+
+    assertThat(failures(COUNT)).containsExactly("violation 1000", "violation 1000");
+  }
+
+  @Test
+  void aRacingEventOfAnotherTypeMayNotHaveCounted() {
+    emit(1000, 2, "x", "a");
+    emit(1001, 2, "y", "b");
+    emit(1010, 2, "y", "b");
+
+    assertThat(failures(stateless("count(a)", "on b if w > 0"))).containsExactly("suspect 1001", "violation 1010");
+  }
+
+  @Test
+  void aLostEventStillCountsButItsAmountIsUnknown() {
+    emit(1000, 0, "x", "a", 150);
+    emit(2000, 0, "x", "a", 1);
+    lost();
+    emit(3000, 0, "x", "a", 100);
+    emit(6001, 0, "x", "a", 101);
+
+    assertThat(failures(COUNT)).containsExactly("violation 3000");
+    assertThat(failures(SUM)).containsExactly("suspect 3000", "violation 6001");
+  }
+
+  @Test
+  void aGapCanOnlyRaiseACountOrAMaximum() {
+    gap("a", 500, 600);
+    IntStream.of(1000, 1100, 1200, 4700).forEach(ms -> emit(ms, 0, "x", "a", 100));
+
+    assertThat(failures(COUNT)).containsExactly("violation 1200", "violation 4700");
+    assertThat(failures(SUM)).containsExactly("suspect 1200", "violation 4700");
+    assertThat(failures(stateless("max(a.n)", "on a if w > 99"))).hasSize(4).allMatch(each -> each.startsWith("violation"));
+    assertThat(failures(stateless("min(a.n)", "on a if w > 99")))
+        .containsExactly("suspect 1000", "suspect 1100", "suspect 1200", "violation 4700");
+  }
+
+  @Test
+  void aSilenceThatHeldNothingGivesUpItsViolation() {
+    silent(500, 9000, true);
+    emit(1000, 0, "x", "a", 201);
+
+    assertThat(failures(SUM)).containsExactly("suspect 1000", "violation 1000");
+    assertThat(failures(ONCE)).containsExactly("suspect 1000", "violation 1000");
+  }
+
+  @Test
+  void aStepThatAWindowLeftOpenIsDoubtedUntilItsEffectHasTimedOut() {
+    emit(1000, 2, "x", "a", 150);
+    emit(5001, 2, "y", "a", 51);
+    emit(5500, 2, "y", "a", 150);
+    emit(20_000, 2, "y", "a", 201);
+
+    assertThat(failures(ONCE)).containsExactly("suspect 5500", "violation 20000");
+  }
+
+  @Test
+  void aLateAmountWithdrawsAViolationAndALateCountDoesNot() {
+    IntStream.of(1000, 1100, 1200).forEach(ms -> emit(ms, 0, "x", "a", 100));
+    emit(9000, 0, "new", "a");
+    lateFrom(900);
+
+    assertThat(withdrawnMs(SUM, 1)).containsExactly(1200L);
+    assertThat(withdrawnMs(COUNT, 1)).isEmpty();
+  }
+}

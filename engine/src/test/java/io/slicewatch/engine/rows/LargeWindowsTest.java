@@ -1,0 +1,96 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.Verdict;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.SplittableRandom;
+import java.util.LongSummaryStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Windows of many chunks, through snapshots and on disk. */
+class LargeWindowsTest {
+  private static final long MS = 1_000_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyValueIsExact(boolean isShortOfMemory) {
+    String rules =
+        """
+        event a(k: key, n: int)
+        rule r per k {
+          window events = count(a) in any 40s
+          window total = sum(a.n) in any 40s
+          window least = min(a.n) in any 40s
+          window most = max(a.n) in any 40s
+          state start { on a if n in (0, 1) fail f"{events} {total} {least} {most}" }
+        }
+        """;
+    SplittableRandom random = new SplittableRandom(1);
+    Rig rig = new Rig(rules);
+    List<long[]> hot = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    List<Verdict> verdicts = new ArrayList<>();
+    long nowNs = 0;
+    for (int i = 1; i <= 120_000; i++) {
+      nowNs += random.nextInt(20_000) == 0 ? random.nextInt(50_000) * MS : random.nextInt(2) * MS;
+      long value = random.nextInt(500) == 0 ? 0 : random.nextLong(-1L << 40, 1L << 40);
+      rig.emit(nowNs, "a", "k", "hot", "n", value);
+      rig.emit(nowNs, "a", "k", "cold" + random.nextInt(5000), "n", 5L);
+      hot.add(new long[] {nowNs, value});
+      if (value == 0) {
+        long fromNs = nowNs - 40_000 * MS;
+        LongSummaryStatistics all = hot.stream().filter(each -> each[0] >= fromNs).mapToLong(each -> each[1]).summaryStatistics();
+        expected.add(all.getCount() + " " + all.getSum() + " " + all.getMin() + " " + all.getMax());
+      }
+      if (i % 1000 == 0) {
+        rig.advance(nowNs++);
+      }
+      if (i % 30_000 == 0) {
+        Rig next = isShortOfMemory ? new Rig(rules).exhaustMemory() : new Rig(rules);
+        next.restore(rig.snapshot());
+        assertThat(next.engine.coldBytes() > 0).isEqualTo(isShortOfMemory);
+        verdicts.addAll(rig.verdicts);
+        rig.close();
+        rig = next;
+      }
+    }
+
+    assertThat(verdicts).extracting(Verdict::message).hasSizeGreaterThan(100).isEqualTo(expected);
+    assertThat(rig.engine.windows().bytes()).isPositive();
+    rig.advance(nowNs + 50_000 * MS);
+    assertThat(rig.engine.windows().bytes()).as("once all has left the windows").isZero();
+    rig.close();
+  }
+
+  @Test
+  void aMillionMayComeAndNoMore() {
+    try (Rig rig = new Rig("event a() rule r per all { expect a at most 1000000 times in any 1h }")) {
+      for (int i = 1; i <= 1_000_001; i++) {
+        rig.emit(i * MS, "a");
+        if (i % 10_000 == 0) {
+          rig.advance(i * MS);
+        }
+      }
+      rig.emit(3_600_002 * MS + 1, "a");
+      rig.advance(3_700_000 * MS);
+
+      assertThat(rig.summaries()).containsExactly("[] 1000 a more than 1000000 times in 1h");
+    }
+  }
+
+  @Test
+  void aSumThatDoesNotFitOverflowsTheStepThatReadsIt() {
+    try (Rig rig = new Rig("event a(k: key, n: int) rule r per k { window w = sum(a.n) in any 1s state s { on a if n == 0 and w < 0 fail \"x\" } }")) {
+      rig.emit(0, "a", "k", "k", "n", Long.MAX_VALUE);
+      rig.emit(MS, "a", "k", "k", "n", 1L);
+      rig.emit(2 * MS, "a", "k", "k", "n", 0L);
+      rig.advance(Rig.SECOND);
+
+      assertThat(rig.verdicts).singleElement().matches(verdict -> verdict.reason().startsWith(Verdicts.OVERFLOW) && verdict.timeNs() == 2 * MS);
+    }
+  }
+}
