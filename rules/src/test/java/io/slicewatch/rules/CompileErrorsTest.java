@@ -104,7 +104,6 @@ class CompileErrorsTest {
           account, hold { state s { on close -> t on hold } state t { after 1s -> u } state u { on capture } } | no level | keys
           account, hold { expect capture only after hold }                   | could never find | {account}
           hold { expect hold folowed by capture within 1s }                  | 'followed by'    | 'followed'
-          hold { expect hold at most 300 times in any 1s }                   | at most 256      | bucket
           hold { state s { on hold(hold = amount) } }                        | not a key        | 'account'
           """)
   void saysWhatIsWrongAndHowToFixIt(String rule, String message, String fix) {

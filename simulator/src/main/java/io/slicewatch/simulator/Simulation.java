@@ -58,6 +58,9 @@ public final class Simulation {
   private static final int TRIM_ONE_IN = 10;
 
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
+  /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
+  private static final long WHOLE_LANGUAGE = 1_000_000_000;
+
   private static final int OVERLOAD_ONE_IN = 40;
 
   private final Recipe recipe;
@@ -91,7 +94,7 @@ public final class Simulation {
     this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
-            .map(fate -> new Tenant(fate, world.newRandom(), !overloads))
+            .map(fate -> new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
             .toList();
     this.cluster =
         new SimulatedCluster(

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.ast.Rule;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -164,7 +165,7 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state, or would have created it.
+   * Reports a binding if a dropped event was named by its state or a window, or would have created it.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
@@ -181,7 +182,8 @@ final class Judge implements Case.TimerListener {
       shown = shown == null && move.to().isPlain() && matters(move, trigger) ? move : shown;
     }
     shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
-    if (shown != null || cases.abandoned.has(doubt.binding)) {
+    Rule text = rule().written();
+    if (shown != null || cases.abandoned.has(doubt.binding) || text.feedsWindow(text.triggers().get(trigger))) {
       concerns(doubt, row, shown, failure, event, drop);
     }
   }

@@ -134,13 +134,12 @@ final class RuleWindows {
     return step;
   }
 
-  /** A lost event is known to have happened, so it counts if nothing else about it matters. */
   private void classify(
       WindowStep step, int window, WindowPlan.Intake intake, EventBlock block, int event) {
     Condition condition = intake.condition();
     boolean isSure =
         !step.isDropped
-            || (block.flags(event) == EventBlock.LOST && condition == null && intake.field() < 0);
+            || (block.flags(event) == EventBlock.LOST && intake.countsLost());
     if (isSure && condition != null) {
       if (condition.rejects(block.bytes(event), block.offset(event), frame)) {
         return;

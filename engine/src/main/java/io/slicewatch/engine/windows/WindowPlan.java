@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What follows from the text of a rule that has windows. */
 public final class WindowPlan {
-  /** How a route's events enter one window. */
-  record Intake(@Nullable Condition condition, int field) {}
+  /**
+   * How a route's events enter one window.
+   *
+   * @param countsLost whether a lost event does too. It is known to have happened, so it counts if
+   *     nothing else about it matters, and that can hide no failure of the accepted events
+   */
+  record Intake(@Nullable Condition condition, int field, boolean countsLost) {}
 
   /** Two steps' bounds together, and as much again for the events that a pass looks back at. */
   static final long SLACK_NS = 4L * Protocol.MAX_ERROR_NS;
@@ -191,7 +196,7 @@ public final class WindowPlan {
                   feed.condition() == null
                       ? null
                       : new Condition(feed.condition(), route.type().declaration()),
-                  feed.field() == null ? -1 : route.type().schema().indexOf(feed.field().name())));
+                  feed.field() == null ? -1 : route.type().schema().indexOf(feed.field().name()), feed.condition() == null && feed.field() == null && onlyWorsens(window)));
     }
     return compiled;
   }
@@ -211,11 +216,12 @@ public final class WindowPlan {
         && windows.stream()
             .filter(window ->
                 window.feeds().stream().anyMatch(feed -> types.contains(feed.trigger().event())))
-            .anyMatch(window ->
-                steers
-                    || linesByTrigger.stream()
-                        .flatMap(List::stream)
-                        .anyMatch(line -> !failsAllTheMore(line, window)));
+            .anyMatch(window -> !onlyWorsens(window));
+  }
+
+  /** Whether more events in a window can only add failures. */
+  private boolean onlyWorsens(Window window) {
+    return !steers && rule.states().stream().flatMap(state -> state.on().stream()).allMatch(line -> failsAllTheMore(line, window));
   }
 
   private static boolean failsAllTheMore(Transition line, Window window) {

@@ -174,6 +174,10 @@ final class EveryTruthPropertyTest {
     for (Slice slice :
         bySlice(verdicts.stream().map(EveryTruthPropertyTest::finding).toList()).keySet()) {
       RuleVersion version = ruleOf(trace, slice);
+      if (version.hasWindows()) {
+        // Bounds make a window's value a range, which is wider than what the orders give.
+        continue;
+      }
       Rule rule = version.rule();
       Commutation commutation = new Commutation(version);
       EveryOrder orders =

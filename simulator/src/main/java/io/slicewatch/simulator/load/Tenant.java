@@ -69,11 +69,12 @@ public final class Tenant {
 
   /**
    * @param mayHaveRandomRules false where the load must be steady, since random timers may loop
+   * @param usesWholeLanguage whether its rules are always random, with windows and optional fields
    */
-  public Tenant(Fate fate, RandomGenerator random, boolean mayHaveRandomRules) {
+  public Tenant(Fate fate, RandomGenerator random, boolean mayHaveRandomRules, boolean usesWholeLanguage) {
     this.fate = fate;
     this.random = random;
-    this.rules = new TenantRules(name(), random, mayHaveRandomRules);
+    this.rules = new TenantRules(name(), random, mayHaveRandomRules, usesWholeLanguage);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
     this.inTrueTime = random.nextInt(4) > 0 && fate != Fate.EDITED;
     this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);
@@ -204,7 +205,10 @@ public final class Tenant {
   private void send(Client client, Map<String, Object> earlier, Emission.Tag tag) {
     EventSchema type = pick(client.schemas());
     Map<String, Object> fields = new LinkedHashMap<>();
-    for (EventSchema.Field field : type.fields()) {
+    for (EventSchema.Field field : type.declaredFields()) {
+      if (type.isOptional(type.indexOf(field.name())) && random.nextInt(3) == 0) {
+        continue;
+      }
       boolean shared = field.type() == FieldType.KEY && earlier.containsKey(field.name());
       fields.put(field.name(), shared ? earlier.get(field.name()) : valueOf(type, field));
     }

@@ -180,7 +180,8 @@ final class BindingJudge {
     long doubtedNs = Math.min(Math.min(lossNs, lateNs), gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
-      if (version.knowsItsPast) {
+      // Bounds make a window's value a range, which is wider than what the orders give.
+      if (version.knowsItsPast && version.rule.windows().isEmpty()) {
         long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();

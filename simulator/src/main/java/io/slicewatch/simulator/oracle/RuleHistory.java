@@ -47,7 +47,7 @@ final class RuleHistory {
       List<Expr> parts = new ArrayList<>();
       rule.states()
           .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
-      return parts.stream().anyMatch(Expr.Time.class::isInstance);
+      return !rule.windows().isEmpty() || parts.stream().anyMatch(Expr.Time.class::isInstance);
     }
 
     /** Tells an interpreter of this version what becomes of it. */

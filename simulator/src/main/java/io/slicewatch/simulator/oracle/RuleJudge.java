@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -63,13 +64,14 @@ final class RuleJudge {
     this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
-    this.changingTypes =
+    Stream<Trigger> feeding = triggers.stream().filter(trigger -> history.versions().stream().anyMatch(version -> version.rule.feedsWindow(trigger)));
+    Stream<Trigger> writing =
         history.versions().stream()
             .flatMap(version -> version.rule.states().stream())
             .flatMap(state -> state.on().stream())
             .filter(line -> line.target() != Transition.STAY || !line.assignments().isEmpty())
-            .flatMap(line -> line.triggers().stream())
-            .map(Trigger::event)
+            .flatMap(line -> line.triggers().stream());
+    this.changingTypes = Stream.concat(feeding, writing).map(Trigger::event)
             .collect(Collectors.toSet());
     this.events =
         trace.events().stream().filter(event -> types.contains(event.emission().type())).toList();
