@@ -115,6 +115,9 @@ final class FakeLane {
           return data(bytes, reading);
         }
         Request request = Request.decode(bytes, 0, bytes.length);
+        if (request instanceof Request.StandsBy) {
+          return List.of();
+        }
         return List.of(
             request instanceof Request.AskTime
                 ? new Reply.Time(reading)

@@ -74,6 +74,7 @@ final class DiscardingNode implements AutoCloseable {
       case Request.Hello hello ->
           new Reply.Welcome(hello.handle(), hello.firstSequence(), 0, 0, clock);
       case Request.Close close -> new Reply.Closed(close.handle());
+      case Request.StandsBy _ -> null;
       case Request.AskTime _ -> new Reply.Time(clock);
       case Request.AskDirectory _, Request.Time _ ->
           new Reply.Directory(

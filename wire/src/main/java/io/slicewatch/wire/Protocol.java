@@ -61,6 +61,8 @@ public final class Protocol {
   /** How often a source sends a frame, until its lane asks for another {@link Reply.Cadence}. */
   public static final long PERIOD_NS = 250_000_000;
 
+  private static final int FIRST_STANDBY = 1 << 16;
+
   private Protocol() {}
 
   /**
@@ -79,6 +81,15 @@ public final class Protocol {
   /** Returns the lane number that asks any node to pass a connection on to a lane's primary. */
   public static int detourTo(int lane) {
     return DIRECTORY - 1 - lane;
+  }
+
+  /** Returns the lane number that asks a lane's backup to hold a connection until it takes over. */
+  public static int standbyFor(int lane) {
+    return FIRST_STANDBY + lane;
+  }
+
+  public static boolean isStandby(int laneNumber) {
+    return laneNumber >= FIRST_STANDBY;
   }
 
   /** Returns the first bytes of a connection to a lane, or to the {@link #DIRECTORY}. */

@@ -153,6 +153,16 @@ public sealed interface Reply {
     }
   }
 
+  /** Names the lane's backup, to which the emitter should open a standby connection now. */
+  record StandByAt(String address) implements Reply {
+    private static final int TYPE = 0x2D;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).text(address).finish();
+    }
+  }
+
   /** Answers a {@link Request.AskTime}. */
   record Time(ClockReading clock) implements Reply {
     private static final int TYPE = 0x2A;
@@ -266,6 +276,7 @@ public sealed interface Reply {
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
           case Credit.TYPE -> new Credit(in.int64());
           case Cadence.TYPE -> new Cadence(in.count());
+          case StandByAt.TYPE -> new StandByAt(in.name());
           case Time.TYPE -> new Time(ClockReading.read(in));
           case AskTime.TYPE -> new AskTime(in.int64());
           case Directory.TYPE -> Directory.read(in);

@@ -38,6 +38,19 @@ public sealed interface Request {
   }
 
   /**
+   * Tells a lane where this connection has a standby connection, or with an empty address that it
+   * has none. The first one also asks for {@link Reply.StandByAt}.
+   */
+  record StandsBy(long stampNs, String address) implements Request {
+    private static final int TYPE = 9;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).int64(stampNs).text(address).finish();
+    }
+  }
+
+  /**
    * Answers a {@link Reply.AskTime} with the time that the emitter has kept for a cluster. Earlier
    * releases leave out the last two fields.
    *
@@ -184,6 +197,7 @@ public sealed interface Request {
                   Hello.readKind(in),
                   type == Hello.TYPE_V2);
           case AskTime.TYPE -> new AskTime(stampNs);
+          case StandsBy.TYPE -> new StandsBy(stampNs, in.name());
           case Time.TYPE -> Time.read(stampNs, in);
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);

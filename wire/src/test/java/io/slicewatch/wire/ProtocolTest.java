@@ -30,6 +30,7 @@ class ProtocolTest {
       List.of(
           new Request.AskDirectory(-1),
           new Request.AskTime(-2),
+          new Request.StandsBy(-2, "b:1"),
           new Request.Time(-3, "c", 4, 5, 2, 7),
           new Request.Time(-3, "c", 4, 5, 5, 0),
           new Request.Hello(
@@ -55,6 +56,7 @@ class ProtocolTest {
           new Reply.Refused(1, 2, 3, DropReason.LATE),
           new Reply.Backpressure(1, 2, 3),
           new Reply.Credit(4),
+          new Reply.StandByAt("b:1"),
           new Reply.Closed(1),
           new Reply.Time(CLOCK),
           new Reply.AskTime(-1),

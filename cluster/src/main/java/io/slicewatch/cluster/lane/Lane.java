@@ -18,17 +18,20 @@ public final class Lane implements LogOwner {
   private final NodeServices services;
 
   private final int lane;
+  private final ParkedSources parked;
   private ClusterMap map;
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable Primary primary;
   private @Nullable DetouredClients detoured;
 
-  public Lane(Context context, NodeServices services, ClusterMap map, int lane) {
+  public Lane(
+      Context context, NodeServices services, ClusterMap map, int lane, ParkedSources parked) {
     this.context = context;
     this.services = services;
     this.map = map;
     this.lane = lane;
+    this.parked = parked;
     this.committed = new LaneState(map.log(lane).fromNs());
   }
 
@@ -63,6 +66,24 @@ public final class Lane implements LogOwner {
   private void serve(Log log, @Nullable Long resumeNs) {
     resumption = null;
     primary = new Primary(context, services, map, lane, log, committed, resumeNs);
+    promoteParked();
+  }
+
+  /** A copy may hear from its partner that it leads, before its map says so. */
+  private void promoteParked() {
+    if (primary != null && map.log(lane).primary().equals(context.self())) {
+      parked.promote(primary);
+    }
+  }
+
+  @Override
+  public boolean hasClients() {
+    return primary != null && !primary.standbys().isEmpty();
+  }
+
+  @Override
+  public boolean isReadyToHandOver() {
+    return primary == null || primary.standbys().isComplete();
   }
 
   @Override
@@ -72,10 +93,12 @@ public final class Lane implements LogOwner {
       detoured.receive(from, frame);
     } else if (primary != null) {
       primary.receive(from, message);
-    } else if (message instanceof MapUpdate update) {
-      map = update.map();
     } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
       resumption.receive(subscribe, map);
+    }
+    if (message instanceof MapUpdate update) {
+      map = update.map();
+      promoteParked();
     }
   }
 
@@ -91,6 +114,7 @@ public final class Lane implements LogOwner {
     }
     if (primary != null) {
       primary.resign();
+      parked.closePromoted();
       primary = null;
     }
   }

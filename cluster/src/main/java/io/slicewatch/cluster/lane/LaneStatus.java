@@ -21,6 +21,8 @@ import tools.jackson.databind.util.StdConverter;
  *
  * @param waitsForNewcomers whether the frontier stands still after an outage
  * @param overdueNodes those that lately had posts and have not accounted for them, which is a gap
+ * @param standbyConnections how many of the connections have another one waiting at the backup
+ * @param isReadyToHandOver whether that is nearly all of them, or no more are to be expected
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
  * @param refused the events of its present sources that became gaps
  * @param heldBackFrames how many frames it has refused for now, or had from sources that were out
@@ -37,6 +39,8 @@ public record LaneStatus(
     List<Integer> overdueNodes,
     int openSources,
     int connections,
+    int standbyConnections,
+    boolean isReadyToHandOver,
     long accepted,
     Map<String, Long> acceptedByType,
     long refused,

@@ -77,6 +77,7 @@ final class Primary implements ClientListener {
   private final Admission admission;
   private final Misfits misfits;
   private final Shedder shedder;
+  private final StandbyRoll standbys;
   private final ChangeMarks marks;
   private final Feed feed;
   private final DataFrame frameView = new DataFrame();
@@ -154,6 +155,7 @@ final class Primary implements ClientListener {
             refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
+    standbys = new StandbyRoll(context, map, lane);
 
     feed =
         new Feed(
@@ -285,8 +287,13 @@ final class Primary implements ClientListener {
     return new Session(this, client);
   }
 
-  void connectionClosed() {
+  void connectionClosed(Client client) {
     connections--;
+    standbys.closed(client);
+  }
+
+  StandbyRoll standbys() {
+    return standbys;
   }
 
   long nowNs() {
@@ -400,6 +407,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    standbys.follow(newer);
     misfits.follow(newer);
     ruleFrontiers.follow(newer);
     admission.follow(map, lane);
@@ -418,6 +426,7 @@ final class Primary implements ClientListener {
     rollback.tick(map);
     timeDoubts.log(map, lane);
     shedder.advise(this::move);
+    standbys.tick();
     admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
@@ -486,6 +495,8 @@ final class Primary implements ClientListener {
         postWatermark.overdueNodes(),
         state.openSources(),
         connections,
+        standbys.parked(),
+        standbys.isComplete(),
         committed.accepted(),
         byType,
         refused,

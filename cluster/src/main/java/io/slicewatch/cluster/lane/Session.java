@@ -63,7 +63,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
-    lane.connectionClosed();
+    lane.connectionClosed(client);
   }
 
   @Override
@@ -121,6 +121,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       case Request.AskTime ask ->
           client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs)).encode());
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
+      case Request.StandsBy where -> lane.standbys().heard(client, where.address());
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

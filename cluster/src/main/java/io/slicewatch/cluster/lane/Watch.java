@@ -80,6 +80,8 @@ final class Watch {
     this.clock = services.clock();
     this.majority = majority;
     this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
+    // However short the change of primary was, a source that was born in it must find the new one.
+    this.frozenUntilNs = newLane ? 0 : clock.nowNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED || source.isBack;
       source.awaitsReconnect = source.holdsFrontier;

@@ -6,12 +6,25 @@ import io.slicewatch.cluster.log.LogMessage.InSegment;
 import io.slicewatch.cluster.log.LogMessage.Resend;
 import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
+import io.slicewatch.cluster.map.LogChain;
+import org.jspecify.annotations.Nullable;
 
-/** Writes what the primary sends, and tells it how much is synced. */
+/**
+ * Writes what the primary sends, and tells it how much is synced.
+ *
+ * <p>A lane's backup also applies each committed entry to an owner of its own, so that a failover
+ * has nothing to read back and replay. The verdict log has too little to replay for that to pay.
+ */
 final class Backup extends Replica {
+  /** The primary forgets closed sources with no entry, so its head is taken over now and then. */
+  private static final int TICKS_BETWEEN_RESTORES = 600;
+
+  private @Nullable LogOwner follower;
+  private long ticksSinceRestore;
 
   Backup(LogSite site, OpenCopy copy) {
     super(site, copy);
+    follow(copy.head());
     copy.onSynced(this::report);
     report();
   }
@@ -21,20 +34,25 @@ final class Backup extends Replica {
     watch.heard();
     switch (message) {
       case Append append -> {
-        tail.commitTo(append.committed());
+        commitTo(append.committed());
         if (append.offset() == tail.end()) {
           copy.append(append.entry());
         }
       }
       case Beat beat -> {
         watch.heard(beat.hearsYou());
-        tail.commitTo(beat.committed());
+        isMovePrepared = beat.preparesMove();
+        commitTo(beat.committed());
         if (beat.end() > tail.end()) {
           tell(new Resend(epoch, tail.end()));
         }
       }
       case SaveHead save -> {
-        tail.commitTo(save.head().offset());
+        commitTo(save.head().offset());
+        if (ticksSinceRestore > TICKS_BETWEEN_RESTORES
+            && save.head().offset() == tail.committed()) {
+          follow(save.head());
+        }
         if (save.head().offset() > copy.head().offset()) {
           copy.saveHead(save.head());
         }
@@ -46,6 +64,7 @@ final class Backup extends Replica {
   @Override
   void tick() {
     super.tick();
+    ticksSinceRestore++;
     if (watch.isTimeToSpeak()) {
       report();
     }
@@ -54,13 +73,38 @@ final class Backup extends Replica {
   /** The primary may have committed any entry of the tail, so all of it is kept. */
   @Override
   Remains fence() {
+    Head head = follower == null ? copy.head() : new Head(tail.committed(), follower.head());
     stop();
-    return new Remains(copy.head(), tail);
+    return new Remains(head, tail);
   }
 
   @Override
   void stop() {
     copy.onSynced(() -> {});
+    endFollower();
+  }
+
+  private void follow(Head head) {
+    endFollower();
+    follower = site.chain().id() == LogChain.VERDICTS ? null : site.newOwner(head);
+    ticksSinceRestore = 0;
+  }
+
+  private void endFollower() {
+    if (follower != null) {
+      follower.resign();
+      follower = null;
+    }
+  }
+
+  private void commitTo(long end) {
+    while (tail.committed() < Math.min(end, tail.end())) {
+      long offset = tail.committed();
+      byte[] entry = tail.commitNext();
+      if (follower != null) {
+        follower.apply(offset, entry);
+      }
+    }
   }
 
   private void report() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.PairSearch.Wish;
+import io.slicewatch.cluster.map.LogPlacement;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -54,16 +55,37 @@ final class Handover {
     List<Integer> candidates = site.chain().candidates();
     List<Integer> wanted = candidates.subList(0, Math.min(2, candidates.size()));
     misplacedTicks = wanted.equals(site.chain().open().holders()) ? 0 : misplacedTicks + 1;
+    if (replica instanceof Primary primary) {
+      primary.isMovePrepared =
+          misplacedTicks > 0
+              && wanted.getFirst() == site.peer()
+              && !primary.owner().isReadyToHandOver();
+    }
+    misplacedTicks = replica.isMovePrepared ? 0 : misplacedTicks;
     if (replica.watch().suspects()) {
       look(Reason.SILENCE, Wish.anyOf(PairSearch.preference(site, site.peer())));
     } else if (replica instanceof Primary primary && leavesBadDisk(primary)) {
       return;
     } else if (misplacedTicks > (replica instanceof Primary ? 0 : BACKUP_MOVES_AFTER_TICKS)) {
-      look(Reason.MOVE, Wish.anyOf(wanted));
+      look(Reason.MOVE, Wish.anyOf(nextStepTo(wanted)));
     } else {
       reason = Reason.NONE;
       search = null;
     }
+  }
+
+  /**
+   * A node becomes a lane's backup before it becomes the primary, so that the sources can connect
+   * to it beforehand. A backup that has to make the move for its primary goes straight there.
+   */
+  private List<Integer> nextStepTo(List<Integer> wanted) {
+    int heir = wanted.getFirst();
+    boolean goesByBackup =
+        replica instanceof Primary primary
+            && primary.owner().hasClients()
+            && !site.chain().open().holders().contains(heir)
+            && new LogPlacement(site.map().members()).canPair(site.node(), heir);
+    return goesByBackup ? List.of(site.node(), heir) : wanted;
   }
 
   void receive(int node, Able answer) {

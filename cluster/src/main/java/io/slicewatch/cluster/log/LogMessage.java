@@ -15,7 +15,8 @@ public sealed interface LogMessage extends Message {
   record Append(long epoch, long offset, long committed, byte[] entry) implements InSegment {}
 
   /** Primary to backup, on every tick. */
-  record Beat(long epoch, long end, long committed, boolean hearsYou) implements InSegment {}
+  record Beat(long epoch, long end, long committed, boolean hearsYou, boolean preparesMove)
+      implements InSegment {}
 
   /** Primary to backup: a head to save. */
   record SaveHead(long epoch, Head head) implements InSegment {}

@@ -8,7 +8,7 @@ import io.slicewatch.cluster.runtime.Message;
  * The state machine on top of a log. It lives inside the log's actor on the primary, and a new one
  * is made for each term as primary, which outlasts a change of backup: {@link #restore}, {@link
  * #apply} up to the end of the log, {@link #lead}, then more entries and messages, and last {@link
- * #resign}.
+ * #resign}. One that never leads only applies entries, to give a {@link #head} for a failover.
  */
 public interface LogOwner {
   /** Starts from a saved {@link #head}. Not called if the log is replayed from its first entry. */
@@ -29,6 +29,16 @@ public interface LogOwner {
   /** With less free on either disk than this, the log moves to a roomier one if it can. */
   default long wantedFreeBytes() {
     return 0;
+  }
+
+  /** Whether it has clients that would have to follow it to another node. */
+  default boolean hasClients() {
+    return false;
+  }
+
+  /** Whether its clients are ready for the backup to take over. It must not say no for ever. */
+  default boolean isReadyToHandOver() {
+    return true;
   }
 
   /** The term is over. Entries that were not applied may or may not survive. */

@@ -18,6 +18,7 @@ import io.slicewatch.cluster.runtime.Address;
 final class PeerWatch {
   static final long TICK_NS = MILLISECONDS.toNanos(100);
 
+  private static final int REFUSED_TICKS = 2;
   private static final int KNOCK_TICKS = 3;
   private static final int DEAF_TICKS = 5;
   private static final long SUSPECT_TICKS = 7;
@@ -76,6 +77,9 @@ final class PeerWatch {
   }
 
   boolean suspects() {
+    if (silentTicks >= REFUSED_TICKS && site.context().findsNoProcessAt(site.peer())) {
+      return true;
+    }
     return troubledTicks > SUSPECT_TICKS
         && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
             || Math.min(troubledTicks, ticksSinceAgent)

@@ -169,7 +169,7 @@ final class Primary extends Replica implements Log {
     super.tick();
     disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
     if (watch.isTimeToSpeak()) {
-      tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
+      tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
     }
   }
 

@@ -9,6 +9,10 @@ abstract sealed class Replica permits Primary, Backup {
   Tail tail;
   long epoch;
   PeerWatch watch;
+
+  /** Whether the primary knows of a planned move, and waits for its owner to be ready for it. */
+  boolean isMovePrepared;
+
   private int peer;
 
   Replica(LogSite site, OpenCopy copy) {
@@ -23,6 +27,7 @@ abstract sealed class Replica permits Primary, Backup {
     epoch = next.segment().epoch();
     peer = site.peer();
     watch = new PeerWatch(site);
+    isMovePrepared = false;
   }
 
   final void tell(InSegment message) {

@@ -102,7 +102,12 @@ public record LogChain(
       longer.add(Segment.of(loss));
     }
     longer.add(next);
-    return with(trimOffset, longer, inFront(next.holders()), null);
+    int wantedPrimary = candidates.getFirst();
+    // On its way to the wanted pair, a log first makes the wanted primary its backup.
+    boolean isHalfway =
+        !open().holders().contains(wantedPrimary)
+            && next.holders().equals(List.of(primary().node(), wantedPrimary));
+    return with(trimOffset, longer, isHalfway ? candidates : inFront(next.holders()), null);
   }
 
   private List<Integer> inFront(List<Integer> pair) {

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
+import io.slicewatch.cluster.lane.ParkedSources;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogOwner;
@@ -17,6 +18,7 @@ import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.shard.Shard;
 import io.slicewatch.cluster.verdicts.VerdictRelay;
 import io.slicewatch.cluster.verdicts.VerdictStore;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -131,8 +133,7 @@ final class Supervisor {
         wanted.put(
             Address.log(self, id),
             own ->
-                new LogActor(own, services, next, id, later -> owner(own, later, id))
-                    .onRestoredDisk(isRestored));
+                new LogActor(own, services, next, id, owners(own, id)).onRestoredDisk(isRestored));
       }
     }
     for (ShardCopy copy : next.shards()) {
@@ -143,10 +144,13 @@ final class Supervisor {
     return wanted;
   }
 
-  private LogOwner owner(Context own, ClusterMap current, int log) {
-    return log == LogChain.VERDICTS
-        ? new VerdictStore(own, services, current)
-        : new Lane(own, services, current, log);
+  private Function<ClusterMap, LogOwner> owners(Context own, int log) {
+    if (log == LogChain.VERDICTS) {
+      return current -> new VerdictStore(own, services, current);
+    }
+    ParkedSources parked = new ParkedSources();
+    var _ = own.listen(Protocol.standbyFor(log), parked);
+    return current -> new Lane(own, services, current, log, parked);
   }
 
   /** A folder goes at the second sweep that finds it, when its actor has had time to stop. */

@@ -27,4 +27,7 @@ public interface ClientListener {
 
   /** A connection was closed at once, because the node has no room for more. */
   default void turnedAway() {}
+
+  /** The node is short of connections. Closes one that can be done without, if there is any. */
+  default void makeRoom() {}
 }

@@ -75,6 +75,14 @@ public interface Context {
    */
   Runnable listen(int lane, ClientListener listener);
 
+  /**
+   * Whether a node's host has just refused a link between logs, as it does once the process has
+   * died. A host that is silent tells nothing.
+   */
+  default boolean findsNoProcessAt(int node) {
+    return false;
+  }
+
   /** Whether clients, which may be sources of any lane, are stuck in a queue to reach this node. */
   default boolean keepsClientsWaiting() {
     return false;

@@ -45,6 +45,7 @@ final class TcpConnection implements Platform.Connection {
   private @Nullable Runnable onAnswer;
   private @Nullable Tls tls;
   private @Nullable SelectionKey key;
+  private boolean awaitsTurn;
   private boolean flushDue;
   private boolean inputEnded;
   private boolean closed;
@@ -77,7 +78,12 @@ final class TcpConnection implements Platform.Connection {
 
   /** Each connection opens in a task of its own, so that thousands do not hold up the others. */
   void connect(String address) {
-    Runnable start = () -> loop.execute(() -> guarded(() -> lookUp(Destination.parse(address))));
+    awaitsTurn = true;
+    Runnable start =
+        () -> {
+          awaitsTurn = false;
+          loop.execute(() -> guarded(() -> lookUp(Destination.parse(address))));
+        };
     if (takesTurns) {
       leaveGate = () -> gate.leave(address, start);
       gate.enter(address, start);
@@ -100,7 +106,7 @@ final class TcpConnection implements Platform.Connection {
 
   @Override
   public boolean isComputing() {
-    return tls != null && tls.isBusy();
+    return tls == null ? awaitsTurn : tls.isBusy();
   }
 
   private void lookUp(InetSocketAddress name) throws IOException {

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows where a cluster's lanes are, and asks its nodes for as long as somebody doubts that.
  *
- * <p>It keeps asking a node that answers, but only a few times, because that node may be the one
- * that is cut off. It does not wait for a node that is silent: the next poll asks another as well.
+ * <p>It keeps asking a node that answers, but only for a second, because that node may be the one
+ * that is cut off. It does not wait for a host that is silent: the next poll asks another as well.
+ * A node that has taken the connection gets longer, and twice as long for each other that has. They
+ * may all be busy with the handshakes of thousands of processes that ask just as this one does.
  */
 final class DirectoryWatch {
   private static final long POLL_NS = 125_000_000;
@@ -22,8 +24,10 @@ final class DirectoryWatch {
   private static final int EAGER_POLLS = 40;
   private static final long DOUBT_LASTS_NS = 2 * Protocol.PERIOD_NS;
   private static final long GIVE_UP_NS = 5_000_000_000L;
+  private static final long GIVE_UP_ON_BUSY_NODE_NS = 15_000_000_000L;
+  private static final long PATIENCE_WITH_BUSY_NODE_NS = 400_000_000;
   private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
-  private static final int ASKS_OF_ONE_NODE = 3;
+  private static final int ASKS_OF_ONE_NODE = 8;
   private static final int MOST_OPEN_QUERIES = 8;
 
   private final Sender sender;
@@ -101,7 +105,8 @@ final class DirectoryWatch {
     }
     for (Query query : List.copyOf(queries)) {
       boolean spent = query.answered && (!wanted || query.asks >= ASKS_OF_ONE_NODE);
-      if (spent || nowNs - query.askedNs > GIVE_UP_NS) {
+      long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
+      if (spent || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -122,6 +127,12 @@ final class DirectoryWatch {
   }
 
   private void askNext() {
+    List<Query> taken = queries.stream().filter(Query::isTaken).toList();
+    if (!taken.isEmpty()
+        && platform.monotonicNs() - taken.get(taken.size() - 1).askedNs
+            < PATIENCE_WITH_BUSY_NODE_NS << (taken.size() - 1)) {
+      return;
+    }
     for (int tried = 0; tried < addresses.size(); tried++) {
       nextAddress = (nextAddress + 1) % addresses.size();
       String address = addresses.get(nextAddress);
@@ -200,6 +211,10 @@ final class DirectoryWatch {
       asks++;
       answered = false;
       socket.send(new Request.AskDirectory(askedNs).encode());
+    }
+
+    boolean isTaken() {
+      return socket.isEstablished() || socket.isComputing();
     }
 
     void close() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that is paused or cut off closes no socket. But each session asks for an
  * acknowledgement about once a second, and when one is overdue the directory is asked who the
  * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
+ * With a {@link Standby} there is no need to ask at first, since the backup tells if it takes over.
  *
  * <p>If the primary does not even tell the time, the fault may lie between here and there, or its
  * node may have no room for more connections. Another node is then asked to pass the connection on,
@@ -31,6 +32,12 @@ final class LaneConnection implements Platform.Listener {
   private static final long SUSPECT_AFTER_NS = 400_000_000;
   private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private static final int EAGER_ATTEMPTS = 20;
+
+  /** From the last acknowledgement. After longer, the backup may have failed too. */
+  private static final long STANDBY_IS_TRUSTED_NS = 3_500_000_000L;
+
+  /** Another node may name a new primary a moment before that says so itself. */
+  private static final long PROMOTION_IS_AWAITED_NS = 400_000_000;
 
   private static final long ASK_TIME_AFTER_NS = 2_000_000_000L;
   private static final long DETOUR_AFTER_NS = 3_000_000_000L;
@@ -53,6 +60,7 @@ final class LaneConnection implements Platform.Listener {
   private final long patienceNs;
   private final Runnable tick = this::tick;
   private final Map<Integer, Party> parties = new LinkedHashMap<>(2);
+  private final Standby standby;
   private int nextHandle;
   private boolean ticking;
   private long periodNs = Protocol.PERIOD_NS;
@@ -67,8 +75,11 @@ final class LaneConnection implements Platform.Listener {
   private boolean awaitsReply;
   private long awaitingSinceNs;
   private long heardNs;
+  private long acknowledgedNs;
+  private boolean hasAnswered;
+  private boolean isWelcomed;
   private boolean isDetour;
-  private @Nullable RouteTrial trial;
+  private @Nullable SideConnection trial;
   private long trialNs;
   private int detours;
 
@@ -77,6 +88,7 @@ final class LaneConnection implements Platform.Listener {
     this.platform = platform;
     this.lane = lane;
     this.heardNs = platform.monotonicNs();
+    this.standby = new Standby(sender, lane, this);
     this.trialNs = heardNs;
     this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
@@ -102,6 +114,7 @@ final class LaneConnection implements Platform.Listener {
     parties.remove(handle);
     if (parties.isEmpty()) {
       endTrial();
+      standby.end();
       disconnect("");
     }
   }
@@ -176,6 +189,7 @@ final class LaneConnection implements Platform.Listener {
       watchForSilence();
       followPrimary();
       tryAnotherRoute();
+      standby.tick();
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
         planFrame();
@@ -199,17 +213,57 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  /** Goes on with the standby connection, if its node is the primary and nothing better is open. */
+  void takeStandby() {
+    if (!hasAnswered && adoptStandby()) {
+      drained();
+    }
+  }
+
+  private boolean adoptStandby() {
+    Platform.Connection promoted = standby.takeIfPromoted(address);
+    if (promoted != null) {
+      endTrial();
+      disconnect("the lane has moved to " + address);
+      socket = promoted;
+      hasAnswered = true;
+      heardNs = platform.monotonicNs();
+    }
+    return promoted != null;
+  }
+
+  /** Tells the primary where the standby connection is, so that it knows when it can hand over. */
+  void reportStandby() {
+    if (socket != null && isWelcomed) {
+      socket.send(new Request.StandsBy(platform.monotonicNs(), standby.parkedAt()).encode());
+    }
+  }
+
+  private void doubtPrimary() {
+    if (standby.parkedAt().isEmpty()
+        || platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS) {
+      sender.directory().refresh(address);
+    }
+  }
+
+  /** Whether the connection may only be waiting its turn for a handshake, at either end. */
+  private boolean isQueued() {
+    return socket != null
+        && !hasAnswered
+        && (socket.isComputing() || (socket.isEstablished() && slownessFactor == LEAST_SLOWNESS));
+  }
+
   private void watchForSilence() {
     if (socket != null && (socket.isCongested() || isOwedAnswer())) {
       expectReply();
     }
     long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
-    boolean established = socket != null && socket.isEstablished();
+    boolean established = socket != null && (socket.isEstablished() || socket.isComputing());
     if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
       slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
     } else if (silentNs >= SUSPECT_AFTER_NS) {
-      sender.directory().refresh(address);
+      doubtPrimary();
     }
   }
 
@@ -223,13 +277,16 @@ final class LaneConnection implements Platform.Listener {
   private void followPrimary() {
     String primary = sender.directory().primaryOf(lane);
     if (!primary.equals(address) && !primary.isEmpty()) {
-      disconnect("the lane is moving to " + primary);
+      disconnect(address.isEmpty() ? "" : "the lane is moving to " + primary);
       address = primary;
       failedAttempts = 0;
       heardNs = platform.monotonicNs();
       endTrial();
     }
-    if (socket == null && (failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
+    if (socket != null || adoptStandby() || awaitsPromotion()) {
+      return;
+    }
+    if ((failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
       if (primary.isEmpty()) {
         disconnect("lane " + lane + " has no primary");
         sender.directory().refresh("");
@@ -239,6 +296,16 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  private boolean awaitsPromotion() {
+    return !address.isEmpty()
+        && address.equals(standby.parkedAt())
+        && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
+  }
+
+  /**
+   * A way is tried beside the one in use, by asking it for the time. So a lane that is slow or down
+   * loses no connection to a way that is no better.
+   */
   private void tryAnotherRoute() {
     long nowNs = platform.monotonicNs();
     if (isUnheardFor(ASK_TIME_AFTER_NS)) {
@@ -248,18 +315,19 @@ final class LaneConnection implements Platform.Listener {
       return;
     }
     endTrial();
-    if (isUnheardFor(DETOUR_AFTER_NS) && sender.directory().isServed(lane)) {
+    if (isUnheardFor(DETOUR_AFTER_NS) && !isQueued() && sender.directory().isServed(lane)) {
       List<String> others = new ArrayList<>(sender.directory().addresses());
       others.remove(address);
       if (!others.isEmpty()) {
         int turn = Math.floorMod(phaseNs / TICK_GRAIN_NS + detours++, others.size());
         trialNs = nowNs;
         trial =
-            new RouteTrial(platform, others.get(turn), Protocol.detourTo(lane), this::takeRoute);
+            new SideConnection(
+                platform, others.get(turn), Protocol.detourTo(lane), this::takeRoute);
       }
     } else if (isDetour && nowNs - trialNs >= TRY_DIRECT_EVERY_NS) {
       trialNs = nowNs;
-      trial = new RouteTrial(platform, address, lane, this::takeRoute);
+      trial = new SideConnection(platform, address, lane, this::takeRoute);
     }
   }
 
@@ -267,7 +335,10 @@ final class LaneConnection implements Platform.Listener {
     return (socket == null || awaitsReply) && platform.monotonicNs() - heardNs >= durationNs;
   }
 
-  private void takeRoute(RouteTrial answered) {
+  private void takeRoute(SideConnection answered, Reply reply) {
+    if (!(reply instanceof Reply.Time)) {
+      return;
+    }
     if (answered.isDetour && !isUnheardFor(DETOUR_AFTER_NS)) {
       endTrial();
       return;
@@ -275,6 +346,7 @@ final class LaneConnection implements Platform.Listener {
     trial = null;
     disconnect(address + (answered.isDetour ? " is out of reach" : " is in reach again"));
     socket = answered.handTo(this);
+    hasAnswered = true;
     isDetour = answered.isDetour;
     heardNs = platform.monotonicNs();
     drained();
@@ -290,10 +362,14 @@ final class LaneConnection implements Platform.Listener {
   @Override
   public void frame(byte[] bytes, int offset, int length) {
     heardNs = platform.monotonicNs();
+    hasAnswered = true;
     try {
       Reply reply = Reply.decode(bytes, offset, length);
-      // Even a lane that can commit nothing tells the time and its credit.
-      awaitsReply &= reply instanceof Reply.Time || reply instanceof Reply.Credit;
+      // Even a lane that can commit nothing tells the time, its credit and its backup.
+      awaitsReply &=
+          reply instanceof Reply.Time
+              || reply instanceof Reply.Credit
+              || reply instanceof Reply.StandByAt;
       dispatch(reply);
     } catch (WireException e) {
       sender.warn(address + ": " + e.getMessage());
@@ -304,10 +380,18 @@ final class LaneConnection implements Platform.Listener {
   private void dispatch(Reply reply) {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
+      acknowledgedNs = heardNs;
       sender.observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;
+      acknowledgedNs = heardNs;
       sender.observe(welcome.clock());
+      if (!isWelcomed) {
+        isWelcomed = true;
+        reportStandby();
+      }
+    } else if (reply instanceof Reply.StandByAt backup) {
+      standby.follow(backup.address());
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
       sender.observe(time.clock());
@@ -354,7 +438,7 @@ final class LaneConnection implements Platform.Listener {
     if (failedAttempts == EAGER_ATTEMPTS) {
       sender.warn("cannot reach " + address + " (" + reason + "); events wait in the spool");
     }
-    sender.directory().refresh(address);
+    doubtPrimary();
   }
 
   private void disconnect(String reason) {
@@ -363,6 +447,8 @@ final class LaneConnection implements Platform.Listener {
       socket = null;
     }
     isDetour = false;
+    hasAnswered = false;
+    isWelcomed = false;
     awaitsReply = false;
     awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;
@@ -249,9 +250,9 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     seats.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (lane != Protocol.DIRECTORY && !seats.takeForLane(channel)) {
+    } else if (!takeSeat(channel, lane)) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-      listening.turnedAway();
+      listening.tell(ClientListener::turnedAway);
     } else if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {
       decide();
@@ -265,6 +266,12 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
           pipeline ->
               pipeline.addLast(new PipelineEmitter(channel, listening, checked).newHandler()));
     }
+  }
+
+  private boolean takeSeat(Channel channel, int lane) {
+    return Protocol.isStandby(lane)
+        ? seats.takeForStandby(channel)
+        : lane == Protocol.DIRECTORY || seats.takeForLane(channel);
   }
 
   private void handOver(Channel channel, IoLoop loop, Consumer<ChannelPipeline> install) {

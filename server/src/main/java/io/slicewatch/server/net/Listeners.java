@@ -2,6 +2,7 @@ package io.slicewatch.server.net;
 
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
+import io.slicewatch.wire.Protocol;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,15 @@ public final class Listeners {
     for (Listening listening : byLane.values()) {
       listening.loop.execute(() -> listening.closeIf(guard::isRevoked));
     }
+  }
+
+  /** Has each lane close one of the standby connections that wait here. */
+  void makeRoom() {
+    byLane.forEach((lane, listening) -> {
+      if (Protocol.isStandby(lane)) {
+        listening.tell(ClientListener::makeRoom);
+      }
+    });
   }
 
   @Nullable Listening find(int lane) {

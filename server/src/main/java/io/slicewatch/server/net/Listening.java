@@ -41,10 +41,10 @@ public final class Listening {
   }
 
   /** Any thread may call this. */
-  void turnedAway() {
+  void tell(Consumer<ClientListener> news) {
     loop.execute(() -> {
       if (!stopped) {
-        listener.turnedAway();
+        news.accept(listener);
       }
     });
   }

@@ -12,10 +12,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.ReferenceCountUtil;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,7 @@ final class PeerLink {
   private boolean connecting;
   private volatile long greetedNs;
   private volatile int refusals;
+  private volatile boolean foundNoListener;
   private boolean draining;
 
   PeerLink(PeerHello hello, Peers peers, IoLoop loop) {
@@ -156,6 +159,9 @@ final class PeerLink {
     Sockets.when(
         connection,
         connected -> {
+          foundNoListener =
+              connection.cause() instanceof ConnectException refusal
+                  && !(refusal instanceof ConnectTimeoutException);
           if (connected) {
             opened(connection.channel(), address);
           } else {
@@ -207,6 +213,10 @@ final class PeerLink {
   /** Whether the other end keeps taking connections, and closing them when it has the hello. */
   boolean isRefused() {
     return refusals >= LEAST_REFUSALS && System.nanoTime() - greetedNs < 2 * REFUSAL_NS;
+  }
+
+  boolean foundNoListener() {
+    return foundNoListener;
   }
 
   private void lost() {

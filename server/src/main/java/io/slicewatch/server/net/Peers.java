@@ -354,6 +354,12 @@ public final class Peers implements AutoCloseable {
         .toList();
   }
 
+  /** Whether the last attempt to link this node's logs to another's found nobody listening. */
+  public boolean findsNoProcessAt(int node) {
+    PeerLink link = outgoing.get(new LinkId(node, Traffic.LOG));
+    return link != null && link.foundNoListener();
+  }
+
   void warn(String problem) {
     if (System.nanoTime() - warnedNs >= WARNING_PAUSE_NS) {
       warnedNs = System.nanoTime();

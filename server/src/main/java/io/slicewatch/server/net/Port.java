@@ -131,6 +131,9 @@ public final class Port implements AutoCloseable {
                   channel, requireNonNull(services), loop, handshakes, seats, greetings));
       var _ = loop.register(channel);
       seats.take(channel);
+      if (seats.needsStandbysClosed()) {
+        requireNonNull(services).listeners().makeRoom();
+      }
     }
 
     /** Accepting fails when descriptors run out all the same. Pause, or the loop would spin. */

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * oldest connection that is neither an emitter's nor a peer's is closed. So connections that say
  * nothing, however many, keep nobody else out. Sources cannot have all of the clients' either, so a
  * node that they have filled still answers {@code status}, a node that joins, and the directory.
+ *
+ * <p>Standby connections get only what nothing else needs, and are closed as others come.
  */
 final class Seats {
   private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
@@ -24,6 +26,8 @@ final class Seats {
   private final long maxClients;
   private final long crowded;
   private final long maxSources;
+  private final long maxWithStandbys;
+  private final long standbysGiveWay;
   private volatile long fullUntilNs = System.nanoTime();
 
   Seats(long openFileLimit) {
@@ -32,6 +36,8 @@ final class Seats {
     // Closing takes a moment, so it starts a little early.
     crowded = maxClients - Math.min(openFileLimit / 8, 100);
     maxSources = crowded - Math.min(openFileLimit / 16, 400);
+    maxWithStandbys = maxSources - openFileLimit / 20;
+    standbysGiveWay = maxWithStandbys + openFileLimit / 200;
   }
 
   boolean isFull() {
@@ -72,6 +78,15 @@ final class Seats {
       fullUntilNs = System.nanoTime() + FULL_FOR_NS;
     }
     return room;
+  }
+
+  /** The same for a standby connection, which may become one to a lane at any moment. */
+  boolean takeForStandby(Channel channel) {
+    return taken.get() <= maxWithStandbys && takeForLane(channel);
+  }
+
+  boolean needsStandbysClosed() {
+    return taken.get() > standbysGiveWay;
   }
 
   /** Whether a connection to a lane has lately found no room. */

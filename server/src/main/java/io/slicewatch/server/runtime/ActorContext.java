@@ -225,6 +225,11 @@ final class ActorContext implements Context {
   }
 
   @Override
+  public boolean findsNoProcessAt(int node) {
+    return runtime.peers().findsNoProcessAt(node);
+  }
+
+  @Override
   public boolean keepsClientsWaiting() {
     return runtime.listeners().keepClientsWaiting();
   }

@@ -212,6 +212,15 @@ final class FakeContext implements Context {
     return () -> stopListening(lane);
   }
 
+  @Override
+  public boolean findsNoProcessAt(int node) {
+    Host other = world.findHost(node);
+    return other != null
+        && other.wasKilled
+        && !world.network().isCut(host.id(), node)
+        && !world.network().isCut(node, host.id());
+  }
+
   private void stopListening(int lane) {
     ClientListener listener = listeners.remove(lane);
     if (listener != null && host.running()) {

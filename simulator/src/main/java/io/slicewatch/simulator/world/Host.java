@@ -23,6 +23,9 @@ public final class Host {
 
   boolean full;
 
+  /** Whether the process has ended, and the kernel runs on and refuses connections. */
+  boolean wasKilled;
+
   private final World world;
   private final int id;
   private final String endpoint;
@@ -190,6 +193,7 @@ public final class Host {
       throw new IllegalStateException("host " + id + " is running");
     }
     running = true;
+    wasKilled = false;
     life++;
     branch = null;
     world.network().resetConnectionsOf(this);
@@ -250,6 +254,7 @@ public final class Host {
   private void end(boolean closesSockets) {
     restartClock();
     running = false;
+    wasKilled = closesSockets;
     paused = false;
     heldByPause.clear();
     disk.abandonQueuedOperations();

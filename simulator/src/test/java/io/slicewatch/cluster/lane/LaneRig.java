@@ -216,7 +216,7 @@ final class LaneRig implements Log {
             own.diskBudget(),
             own.rightOfWay(),
             reconnections);
-    return new Lane(context, services, map, 0);
+    return new Lane(context, services, map, 0, new ParkedSources());
   }
 
   private void commit() {

@@ -3,24 +3,34 @@ package io.slicewatch.emitter.sender;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Tries another way to a lane's primary, beside the one in use, by asking it for the time. So a
- * lane that is slow or down loses no connection to a way that is no better.
- */
-final class RouteTrial implements Platform.Listener {
+/** A connection beside the one that a lane's sources use, which may take that one's place. */
+final class SideConnection implements Platform.Listener {
   final boolean isDetour;
 
+  private final Platform platform;
   private final Platform.Connection socket;
-  private final Consumer<RouteTrial> answered;
+  private final BiConsumer<SideConnection, Reply> heard;
   private Platform.@Nullable Listener heir;
+  private Runnable onEnd = () -> {};
 
-  RouteTrial(Platform platform, String address, int lane, Consumer<RouteTrial> answered) {
+  /** Connects, and asks for the time. */
+  SideConnection(
+      Platform platform, String address, int lane, BiConsumer<SideConnection, Reply> heard) {
     this.isDetour = lane < 0;
-    this.answered = answered;
+    this.platform = platform;
+    this.heard = heard;
     this.socket = platform.connect(address, lane, this);
+    askTime();
+  }
+
+  void onEnd(Runnable task) {
+    onEnd = task;
+  }
+
+  void askTime() {
     socket.send(new Request.AskTime(platform.monotonicNs()).encode());
   }
 
@@ -41,11 +51,10 @@ final class RouteTrial implements Platform.Listener {
       return;
     }
     try {
-      if (Reply.decode(bytes, offset, length) instanceof Reply.Time) {
-        answered.accept(this);
-      }
+      heard.accept(this, Reply.decode(bytes, offset, length));
     } catch (WireException damaged) {
       close();
+      closed(String.valueOf(damaged.getMessage()));
     }
   }
 
@@ -60,6 +69,8 @@ final class RouteTrial implements Platform.Listener {
   public void closed(String reason) {
     if (heir != null) {
       heir.closed(reason);
+    } else {
+      onEnd.run();
     }
   }
 }

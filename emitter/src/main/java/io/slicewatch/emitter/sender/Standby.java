@@ -1,0 +1,141 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an idle connection to a lane's backup, which says on it when it has become the primary.
+ *
+ * <p>A failover then needs no search and no handshake. With thousands of sources, those take
+ * several times as long as all the rest.
+ */
+final class Standby {
+  /** Firewalls forget an idle connection, some after only a minute. */
+  private static final long KEEP_ALIVE_NS = 25_000_000_000L;
+
+  // A backup that has no room refuses, and each try costs it a handshake.
+  private static final long FIRST_RETRY_NS = 5_000_000_000L;
+  private static final long LONGEST_RETRY_NS = 320_000_000_000L;
+
+  private enum State {
+    NONE,
+    DIALLING,
+    PARKED,
+    /** The backup has said that it is the primary. */
+    PROMOTED
+  }
+
+  private final Sender sender;
+  private final int lane;
+  private final LaneConnection owner;
+  private @Nullable SideConnection socket;
+  private State state = State.NONE;
+  private String address = "";
+  private boolean awaitsAnswer;
+  private long retryNs;
+  private long dueNs;
+
+  Standby(Sender sender, int lane, LaneConnection owner) {
+    this.sender = sender;
+    this.lane = lane;
+    this.owner = owner;
+  }
+
+  /** Returns the address of the backup that holds the connection, or an empty string. */
+  String parkedAt() {
+    return state == State.PARKED ? address : "";
+  }
+
+  /** Takes the primary's word for where its backup is. */
+  void follow(String backup) {
+    if (socket == null || !backup.equals(address)) {
+      end();
+      address = backup;
+      retryNs = FIRST_RETRY_NS;
+      dial();
+    }
+  }
+
+  void tick() {
+    if (address.isEmpty() || sender.nowNs() - dueNs < 0) {
+      return;
+    }
+    if (socket == null) {
+      dial();
+    } else if (awaitsAnswer) {
+      retryLater();
+    } else {
+      socket.askTime();
+      expectAnswer();
+    }
+  }
+
+  /** Gives up the connection if it is to this node, and that has become the primary. */
+  Platform.@Nullable Connection takeIfPromoted(String primary) {
+    SideConnection promoted = socket;
+    if (promoted == null || state != State.PROMOTED || !primary.equals(address)) {
+      return null;
+    }
+    socket = null;
+    end();
+    return promoted.handTo(owner);
+  }
+
+  /** Closes the connection, and opens no other until it is told where. */
+  void end() {
+    close();
+    address = "";
+  }
+
+  private void dial() {
+    socket = new SideConnection(sender.platform(), address, Protocol.standbyFor(lane), this::heard);
+    socket.onEnd(this::retryLater);
+    state = State.DIALLING;
+    expectAnswer();
+  }
+
+  private void expectAnswer() {
+    awaitsAnswer = true;
+    dueNs = sender.nowNs() + KEEP_ALIVE_NS;
+  }
+
+  private void heard(SideConnection from, Reply reply) {
+    if (reply instanceof Reply.Time) {
+      awaitsAnswer = false;
+      if (state == State.DIALLING) {
+        state = State.PARKED;
+        owner.reportStandby();
+      }
+    } else if (reply instanceof Reply.Move move) {
+      state = State.PROMOTED;
+      sender.directory().learn(address, move.directory());
+      if (from.equals(socket)) {
+        owner.takeStandby();
+      }
+      if (from.equals(socket)) {
+        end();
+      }
+    } else {
+      retryLater();
+    }
+  }
+
+  private void retryLater() {
+    boolean wasParked = state == State.PARKED;
+    close();
+    dueNs = sender.nowNs() + retryNs + sender.randomBelow(retryNs);
+    retryNs = Math.min(4 * retryNs, LONGEST_RETRY_NS);
+    if (wasParked) {
+      owner.reportStandby();
+    }
+  }
+
+  private void close() {
+    state = State.NONE;
+    if (socket != null) {
+      socket.close();
+      socket = null;
+    }
+  }
+}
