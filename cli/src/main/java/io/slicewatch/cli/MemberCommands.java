@@ -6,8 +6,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -22,7 +23,8 @@ final class MemberCommands {
 
   @Command(
       name = "drain",
-      description = "Move all work off a node, which may be dead, and remove it from the cluster.")
+      description =
+          "Move all work off some nodes, which may be dead, and remove them from the cluster.")
   static final class Drain implements Runnable {
     private static final long POLL_NS = 500_000_000;
 
@@ -31,20 +33,23 @@ final class MemberCommands {
 
     @Mixin ClusterOption cluster;
 
-    @Parameters(paramLabel = "NODE", description = "The node's ID, as status shows it.")
-    int node;
+    @Parameters(
+        paramLabel = "NODE",
+        arity = "1..*",
+        description = "The nodes' IDs, as status shows them. Name all that are to go at once.")
+    List<Integer> nodes;
 
-    @Option(names = "--cancel", description = "Let the node take work again.")
+    @Option(names = "--cancel", description = "Let the nodes take work again.")
     boolean cancel;
 
-    @Option(names = "--no-wait", description = "Return at once, not when the node has left.")
+    @Option(names = "--no-wait", description = "Return at once, not when the nodes have left.")
     boolean noWait;
 
     @Override
     public void run() {
       ClusterClient client = cluster.client();
       JsonNode before = client.status();
-      client.order("/v1/nodes/drain", Map.of("node", node, "cancel", cancel));
+      client.order("/v1/nodes/drain", Map.of("nodes", nodes, "cancel", cancel));
       if (cancel || noWait) {
         return;
       }
@@ -53,7 +58,7 @@ final class MemberCommands {
           before
               .path("nodes")
               .valueStream()
-              .filter(member -> member.path("id").asInt() != node)
+              .filter(member -> !nodes.contains(member.path("id").asInt()))
               .sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
               .map(member -> member.path("endpoint").asString())
               .collect(Collectors.toCollection(ArrayList::new));
@@ -62,15 +67,17 @@ final class MemberCommands {
       int pollsWithoutDrain = 0;
       while (true) {
         JsonNode status = witness.status();
+        List<JsonNode> left = membersIn(status);
         if (!isCurrent(status, before)) {
           Collections.rotate(others, -1);
           witness = new ClusterClient(others, cluster.credentials());
-        } else if (memberIn(status).isEmpty()) {
+        } else if (left.isEmpty()) {
           break;
-        } else if (memberIn(status).orElseThrow().path("draining").asBoolean(true)) {
+        } else if (left.stream().anyMatch(member -> member.path("draining").asBoolean(true))) {
           pollsWithoutDrain = 0;
         } else if (++pollsWithoutDrain == POLLS_OF_A_CANCEL) {
-          throw CommandFailure.unfinished("the drain of node " + node + " was cancelled");
+          throw CommandFailure.unfinished(
+              "the drain of node " + left.getFirst().path("id") + " was cancelled");
         }
         status
             .path("waits")
@@ -82,7 +89,9 @@ final class MemberCommands {
             .forEach(System.err::println);
         LockSupport.parkNanos(POLL_NS);
       }
-      Terminal.println("Node " + node + " has left the cluster. Its process can be stopped.");
+      for (int node : new TreeSet<>(nodes)) {
+        Terminal.println("Node " + node + " has left the cluster. Its process can be stopped.");
+      }
     }
 
     /** A node of another cluster, or one with an old map, does not list the drained node either. */
@@ -92,12 +101,53 @@ final class MemberCommands {
           && status.hasNonNull("time");
     }
 
-    private Optional<JsonNode> memberIn(JsonNode status) {
+    private List<JsonNode> membersIn(JsonNode status) {
       return status
           .path("nodes")
           .valueStream()
-          .filter(member -> member.path("id").asInt() == node)
-          .findAny();
+          .filter(member -> nodes.contains(member.path("id").asInt()))
+          .toList();
+    }
+  }
+
+  @Command(
+      name = "can-stop",
+      description = {
+        "Say whether a node can be stopped now, with no pause in alerts.",
+        "Exit status 1 means that it cannot, and the reasons are listed."
+      })
+  static final class CanStop implements Callable<Integer> {
+    private static final long POLL_NS = 500_000_000;
+
+    @Mixin ClusterOption cluster;
+
+    @Parameters(paramLabel = "NODE", description = "The node's ID, as status shows it.")
+    int node;
+
+    @Option(names = "--wait", description = "Return only once it can.")
+    boolean waits;
+
+    @Override
+    public Integer call() {
+      ClusterClient client = cluster.client();
+      Set<String> told = new HashSet<>();
+      while (true) {
+        JsonNode answer = client.call("GET", "/v1/nodes/can-stop?node=" + node, null);
+        if (answer.path("safe").asBoolean(false)) {
+          Terminal.println("Node " + node + " can be stopped.");
+          return 0;
+        }
+        answer
+            .path("reasons")
+            .valueStream()
+            .map(reason -> "Not yet: " + Terminal.safe(reason.asString()))
+            .filter(told::add)
+            .forEach(waits ? System.err::println : Terminal::println);
+        if (!waits) {
+          return 1;
+        }
+        LockSupport.parkNanos(POLL_NS);
+      }
     }
   }
 

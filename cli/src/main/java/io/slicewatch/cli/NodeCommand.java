@@ -40,6 +40,7 @@ import tools.jackson.databind.JsonNode;
     },
     subcommands = {
       MemberCommands.Drain.class,
+      MemberCommands.CanStop.class,
       MemberCommands.Vouch.class,
       MemberCommands.OverrideVoters.class
     })
@@ -98,6 +99,16 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
   @Nullable String machine;
+
+  // Spreads copies and voters over zones, so that one of three can be lost. It is off because a
+  // node cannot know its zone, and copies in two zones pay for traffic between them. Set it on
+  // every
+  // node of a cluster that spans three or more. See journal/zones.md.
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Equal for machines that can fail together, such as a rack or a cloud's zone.")
+  @Nullable String zone;
 
   // Keeps nodes on one machine from each starting threads for all its cores; the gain has not been
   // measured. It is off because a node usually has its machine or container to itself. Set it when
@@ -194,18 +205,22 @@ final class NodeCommand implements Callable<Integer> {
     if (machine != null && !machine.matches("[\\w.:/-]{1,200}")) {
       throw CommandFailure.badInput("--machine takes letters, digits and . : / - _");
     }
+    if (zone != null && !zone.matches("[\\w.:/-]{0,200}")) {
+      throw CommandFailure.badInput("--zone takes letters, digits and . : / - _");
+    }
   }
 
   private NodeSettings settings(@Nullable NodeSettings stored) {
     NodeSettings last =
         stored != null
             ? stored
-            : new NodeSettings(LOOPBACK, DEFAULT_PORT, null, null, null, null, null);
+            : new NodeSettings(LOOPBACK, DEFAULT_PORT, null, null, null, null, null, null);
     return new NodeSettings(
         host != null ? host : last.host(),
         port != null ? port : last.port(),
         bind != null ? bind : last.bind(),
         machine != null ? machine : last.machine(),
+        zone != null ? zone : last.zone(),
         cores != null ? cores : last.cores(),
         memoryBytes != null ? memoryBytes : last.memoryBytes(),
         credentials != null ? credentials.toAbsolutePath() : last.credentials());

@@ -1,5 +1,7 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -27,6 +29,7 @@ import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,8 +38,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One running node. It has no orderly shutdown, because it must survive being killed at any moment:
- * it ends when its process does.
+ * One running node. It must survive being killed at any moment, so it saves nothing when its
+ * process ends. Given notice, it only hands its logs over first, which spares their alerts a pause.
  */
 public final class Node {
   /**
@@ -49,6 +52,9 @@ public final class Node {
       Membership membership, NodeConfig.@Nullable Founding founding, boolean seedsAreCurrent) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Docker kills a process 10 s after asking it to end, and other supervisors wait longer. */
+  private static final Duration LONGEST_HAND_OVER = Duration.ofSeconds(8);
 
   private final DataFolder folder;
   private final NodeSettings settings;
@@ -168,6 +174,7 @@ public final class Node {
         new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard);
     arrivals.start(port.loop(), port.openedNs());
     port.serve(services);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(runtime)));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",
         self.id(),
@@ -175,5 +182,17 @@ public final class Node {
         guard == null ? "" : " with TLS",
         self.cores(),
         self.memoryBytes() >> 20);
+  }
+
+  private static void handOver(NodeRuntime runtime) {
+    String outcome =
+        runtime
+            .ask(Address.agent(runtime.node()), new Request.HandOver(), LONGEST_HAND_OVER)
+            .handle((reply, _) ->
+                reply instanceof Reply.Done
+                    ? "has handed over its logs"
+                    : "leaves its logs to fail over")
+            .join();
+    LOG.info("Node {} stops, and {}", runtime.node(), outcome);
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param host the name or address that others reach it at
  * @param bind the address that it listens on, if that is not {@code host}
  * @param machine null to work it out, with {@link Machine#nameFor}
+ * @param zone null if it names none
  * @param cores its share of the machine's cores, or null for all
  * @param memoryBytes its share of the machine's memory, or null for all
  * @param credentials the file with the cluster's key, or null on a cluster that is not secured
@@ -32,6 +33,7 @@ public record NodeSettings(
     int port,
     @Nullable String bind,
     @Nullable String machine,
+    @Nullable String zone,
     @Nullable Integer cores,
     @Nullable Long memoryBytes,
     @Nullable Path credentials) {
@@ -51,6 +53,7 @@ public record NodeSettings(
         optional.apply("port").map(Integer::valueOf).orElseThrow(),
         values.get("bind"),
         values.get("machine"),
+        values.get("zone"),
         optional.apply("cores").map(Integer::valueOf).orElse(null),
         optional.apply("memory").map(Long::valueOf).orElse(null),
         optional.apply("credentials").map(Path::of).orElse(null));
@@ -65,6 +68,7 @@ public record NodeSettings(
     put.accept("port", port);
     put.accept("bind", bind);
     put.accept("machine", machine);
+    put.accept("zone", zone);
     put.accept("cores", cores);
     put.accept("memory", memoryBytes);
     put.accept("credentials", credentials);
@@ -98,10 +102,11 @@ public record NodeSettings(
   /** The node in this folder, as the cluster map will describe it. */
   public Member asMember(int id, Path folder) {
     return Member.of(
-        id,
-        endpoint(),
-        machine != null ? machine : Machine.nameFor(folder),
-        cores != null ? cores : Machine.cores(),
-        memoryBytes != null ? memoryBytes : Machine.memoryBytes());
+            id,
+            endpoint(),
+            machine != null ? machine : Machine.nameFor(folder),
+            cores != null ? cores : Machine.cores(),
+            memoryBytes != null ? memoryBytes : Machine.memoryBytes())
+        .withZone(zone != null ? zone : "");
   }
 }

@@ -63,13 +63,31 @@ public sealed interface ControlMessage extends Message {
    * @param lacksRoom whether its disk has had no room for a checkpoint for as long
    * @param unreachable members that it needs, and that do not answer it
    * @param foundRunning members that are down in the map, but answer it
+   * @param foundSlow members that keep answering it late, while others do not
+   * @param isSlow whether most members that it has asked keep answering it late
+   * @param isStopping whether its process has been told to end
    */
   record Health(
       long roomBytes,
       boolean diskIsStuck,
       boolean lacksRoom,
       List<Integer> unreachable,
-      List<Integer> foundRunning) {}
+      List<Integer> foundRunning,
+      List<Integer> foundSlow,
+      boolean isSlow,
+      boolean isStopping) {}
+
+  /** From a log to its own agent: the other copy's messages have had a pause. */
+  record Stumbled(int node) implements ControlMessage {}
+
+  /** The answer to {@link Stumbled}, if the fault seems to be this node's own. */
+  record OwnLinksAreSlow() implements ControlMessage {}
+
+  /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
+  record Ping(long round, boolean doubts) implements ControlMessage {}
+
+  /** The answer to {@link Ping}. */
+  record Pong(long round) implements ControlMessage {}
 
   /** From an actor to its own agent: it has had no answer from another node for seconds. */
   record Unheard(int node) implements ControlMessage {}

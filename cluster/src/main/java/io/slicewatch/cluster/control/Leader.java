@@ -51,6 +51,7 @@ final class Leader {
   private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
   private final Shunning shunning;
+  private final FitnessReview fitness;
   private final Upkeep upkeep;
   private final Requests requests;
   private Context.@Nullable Timer ticks;
@@ -67,6 +68,7 @@ final class Leader {
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
     this.shunning = new Shunning(self, liveness);
+    this.fitness = new FitnessReview(context.monotonicNs());
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
     this.requests =
         new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
@@ -169,9 +171,10 @@ final class Leader {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
         keeper.count(member.id(), heartbeat.clock(), trip, feed.map());
       }
-      admit(
-          member,
-          heartbeat.node().withState(true, member.draining()).withShunned(member.shunned()));
+      admit(member, heartbeat.node().heardAs(member));
+      if (fitness.record(member, heartbeat.health(), nowNs)) {
+        draft.set(upkeep.tendLogs(fitness.review(draft.map(), nowNs)));
+      }
       shunning.record(member.id(), heartbeat.health());
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));
@@ -237,7 +240,7 @@ final class Leader {
     long nowNs = context.monotonicNs();
     keeper.tick(nowNs);
     feed.callMissing(leadership());
-    ClusterMap reviewed = liveness.review(draft.map(), nowNs, TICK_NS);
+    ClusterMap reviewed = fitness.review(liveness.review(draft.map(), nowNs, TICK_NS), nowNs);
     if (history.lowDisks().isEmpty()) {
       checkpoints.forgiveLaggards();
     }

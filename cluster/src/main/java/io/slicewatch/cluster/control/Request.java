@@ -68,10 +68,20 @@ public sealed interface Request extends Message {
       implements Request {}
 
   /**
-   * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with
-   * {@link Reply.Done}. The node leaves the map once it holds nothing.
+   * Starts to empty some nodes, which may be dead, or with {@code cancel} stops that. Answered with
+   * {@link Reply.Done}. Each leaves the map once it holds nothing.
    */
-  record Drain(int node, boolean cancel) implements Request {}
+  record Drain(List<Integer> nodes, boolean cancel) implements Request {
+    public Drain(int node, boolean cancel) {
+      this(List.of(node), cancel);
+    }
+  }
+
+  /**
+   * Says that the agent's own process is about to end. Answered with {@link Reply.Done} once other
+   * nodes have taken over its logs, however long that takes.
+   */
+  record HandOver() implements Request {}
 
   /**
    * Declares that a restarted node's disk is not an old copy, so that the logs that wait for its

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' requests at the leader, each once, and answers when that is committed. */
@@ -154,19 +155,35 @@ final class Requests {
     return changeRules(draft.map(), rules);
   }
 
-  private Reply drain(ClusterMap map, Request.Drain drain) {
-    Member member = map.member(drain.node());
-    if (member == null) {
-      boolean left =
-          !drain.cancel() && drain.node() >= 0 && drain.node() < map.control().nextNode();
-      return left ? new Reply.Done("node " + drain.node() + " has left") : noSuchNode(drain.node());
+  /** All of the nodes drain or none, so that no work moves to one that is about to go too. */
+  private Reply drain(ClusterMap before, Request.Drain drain) {
+    ClusterMap map = before;
+    List<Integer> members = new ArrayList<>();
+    for (int node : new TreeSet<>(drain.nodes())) {
+      Member member = before.member(node);
+      if (member != null) {
+        members.add(node);
+        map = map.with(member.withState(member.up(), !drain.cancel()));
+      } else if (drain.cancel() || node < 0 || node >= before.control().nextNode()) {
+        return noSuchNode(node);
+      }
     }
-    long others = Upkeep.staying(map).stream().filter(m -> m.up() && m.id() != member.id()).count();
-    if (!drain.cancel() && others < 2) {
-      return refuse("draining node " + member.id() + " would leave fewer than two running nodes");
+    if (members.isEmpty()) {
+      return new Reply.Done(with(drain.nodes(), " has left", " have left"));
     }
-    draft.set(map.with(member.withState(member.up(), !drain.cancel())));
-    return new Reply.Done("node " + member.id() + (drain.cancel() ? " stays" : " is draining"));
+    if (!drain.cancel() && Upkeep.staying(map).stream().filter(Member::up).count() < 2) {
+      return refuse(
+          "draining " + Waits.nodes(members) + " would leave fewer than two running nodes");
+    }
+    draft.set(map);
+    return new Reply.Done(
+        drain.cancel()
+            ? with(members, " stays", " stay")
+            : with(members, " is draining", " are draining"));
+  }
+
+  private static String with(List<Integer> nodes, String ofOne, String ofSeveral) {
+    return Waits.nodes(nodes) + (nodes.size() == 1 ? ofOne : ofSeveral);
   }
 
   /**

@@ -126,7 +126,7 @@ final class Upkeep {
         .toList();
   }
 
-  private ClusterMap tendLogs(ClusterMap before) {
+  ClusterMap tendLogs(ClusterMap before) {
     List<Member> usable = usable(before);
     List<Member> staying = staying(before);
     List<Member> basis = new ArrayList<>(usable);

@@ -14,7 +14,8 @@ public final class Voters {
   private Voters() {}
 
   /**
-   * Spreads the seats over as many machines as possible, and within that keeps the present voters.
+   * Spreads the seats over as many zones and machines as possible, and within that keeps the
+   * present voters.
    *
    * @param present the present voters, with the one that should stay first at their head
    */
@@ -24,6 +25,8 @@ public final class Voters {
     List<Member> chosen = new ArrayList<>();
     Comparator<Member> best =
         Comparator.<Member>comparingLong(
+                node -> chosen.stream().filter(node::sharesZoneWith).count())
+            .thenComparingLong(
                 node -> chosen.stream().filter(c -> c.machine().equals(node.machine())).count())
             .thenComparingInt(
                 node -> present.contains(node.id()) ? present.indexOf(node.id()) : present.size());

@@ -65,6 +65,12 @@ final class Waits {
       } else if (!member.up()) {
         String reason = name + " is down. Drain it if it is gone for good";
         waits.add(new Wait(node, reason, "slicewatch node drain " + member.id()));
+      } else if (member.fitness() != Member.Fitness.FIT) {
+        String why =
+            member.fitness() == Member.Fitness.SLOW
+                ? " answers slowly or loses packets"
+                : " is stopping";
+        waits.add(new Wait(node, name + why + ", so other nodes take its logs", ""));
       }
     }
     addShards(map, waits);
@@ -81,7 +87,9 @@ final class Waits {
                     .anyMatch(hosts -> hosts.size() > 1 && placement.pairAmong(hosts).isEmpty()))
             .count();
     if (together > 0) {
-      waits.add(new Wait(List.of(), together + " shards have both twins on one machine", ""));
+      waits.add(
+          new Wait(
+              List.of(), together + " shards have both twins on one machine, or in one zone", ""));
     }
     long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
     if (thin > 0) {

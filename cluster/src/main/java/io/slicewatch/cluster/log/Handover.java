@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.PairSearch.Wish;
 import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.Member;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Handover {
   private enum Reason {
     NONE(""),
     SILENCE("the other copy is silent"),
+    SLOW_NODE("the other copy's node answers slowly or loses packets"),
     MOVE("the controller asks for a move"),
     SLOW_DISK("one disk is slow"),
     FULL_DISK("one disk is nearly full");
@@ -64,6 +66,8 @@ final class Handover {
     misplacedTicks = replica.isMovePrepared ? 0 : misplacedTicks;
     if (replica.watch().suspects()) {
       look(Reason.SILENCE, Wish.anyOf(PairSearch.preference(site, site.peer())));
+    } else if (isSlow(site.peer()) && !isSlow(site.node())) {
+      look(Reason.SLOW_NODE, Wish.anyOf(without(site.peer())));
     } else if (replica instanceof Primary primary && leavesBadDisk(primary)) {
       return;
     } else if (misplacedTicks > (replica instanceof Primary ? 0 : BACKUP_MOVES_AFTER_TICKS)) {
@@ -112,26 +116,32 @@ final class Handover {
 
   /** A planned move that is due takes over every other second, in case no disk is better. */
   private boolean leavesBadDisk(Primary primary) {
-    if (misplacedTicks / 10 % 2 == 1) {
+    if (misplacedTicks / 10 % 2 == 1 || primary.watch().blamesOwnNode()) {
       return false;
     }
     DiskWatch disks = primary.disks();
     if (disks.primaryIsSlow() || disks.backupIsSlow()) {
-      look(Reason.SLOW_DISK, new Wish(without(disks.primaryIsSlow()), FAST_DISK_NS, 0));
+      int slow = disks.primaryIsSlow() ? site.node() : site.peer();
+      look(Reason.SLOW_DISK, new Wish(without(slow), FAST_DISK_NS, 0));
       return true;
     }
     long freeBytes = primary.freeBytes();
     if (freeBytes < Math.max(LOW_DISK_BYTES, primary.owner().wantedFreeBytes())) {
       long enoughBytes = (2 * freeBytes / ROOM_TO_GAIN_BYTES + 2) * ROOM_TO_GAIN_BYTES;
-      List<Integer> nodes = without(freeBytes < primary.backupFreeBytes());
+      List<Integer> nodes =
+          without(freeBytes < primary.backupFreeBytes() ? site.node() : site.peer());
       look(Reason.FULL_DISK, new Wish(nodes, Long.MAX_VALUE, enoughBytes));
       return true;
     }
     return false;
   }
 
-  private List<Integer> without(boolean primary) {
-    int left = primary ? site.node() : site.peer();
+  private boolean isSlow(int node) {
+    Member member = site.map().member(node);
+    return member != null && member.fitness() == Member.Fitness.SLOW;
+  }
+
+  private List<Integer> without(int left) {
     return PairSearch.preference(site, left).stream().filter(node -> node != left).toList();
   }
 

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.slicewatch.cluster.control.ControlMessage.OwnLinksAreSlow;
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.LogMessage.AskHead;
 import io.slicewatch.cluster.log.LogMessage.AtHome;
@@ -115,6 +116,8 @@ public final class LogActor implements Actor {
     switch (message) {
       case LogMessage own -> receive(from.node(), own);
       case LogStatus.Query _ -> context.send(from, status());
+      case OwnLinksAreSlow _ ->
+          Optional.ofNullable(replica).ifPresent(copy -> copy.watch().blameOwnNode());
       case MapUpdate update -> {
         site.update(update.map());
         followChain();

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.cluster.control.ControlMessage.Stumbled;
 import io.slicewatch.cluster.log.LogMessage.Knock;
 import io.slicewatch.cluster.runtime.Address;
 
@@ -24,18 +25,32 @@ final class PeerWatch {
   private static final long SUSPECT_TICKS = 7;
   private static final long BUSY_TICKS = 30;
 
+  /** The other copy speaks at least every other tick, so a longer pause is worth looking into. */
+  private static final long STUMBLE_NS = MILLISECONDS.toNanos(290);
+
+  /** How long the agent's word holds, that this node's own links are slow. */
+  private static final int OWN_FAULT_TICKS = 50;
+
   private final LogSite site;
   private long silentTicks;
   private long troubledTicks;
   private long ticksSinceAgent = Integer.MAX_VALUE;
+  private int ownFaultTicks;
+  private long heardNs;
   private boolean peerHears = true;
   private boolean spokeLastTick;
 
   PeerWatch(LogSite site) {
     this.site = site;
+    this.heardNs = site.context().monotonicNs();
   }
 
   void heard() {
+    long nowNs = site.context().monotonicNs();
+    if (nowNs - heardNs > STUMBLE_NS) {
+      reportStumble();
+    }
+    heardNs = nowNs;
     silentTicks = 0;
     if (peerHears) {
       troubledTicks = 0;
@@ -53,7 +68,24 @@ final class PeerWatch {
     }
   }
 
+  /** A node that is slow to all others would otherwise evict one sound partner after another. */
+  void blameOwnNode() {
+    ownFaultTicks = OWN_FAULT_TICKS;
+  }
+
+  boolean blamesOwnNode() {
+    return ownFaultTicks > 0;
+  }
+
+  private void reportStumble() {
+    site.context().send(Address.agent(site.node()), new Stumbled(site.peer()));
+  }
+
   void tick() {
+    ownFaultTicks = Math.max(0, ownFaultTicks - 1);
+    if (troubledTicks == KNOCK_TICKS) {
+      reportStumble();
+    }
     silentTicks++;
     ticksSinceAgent++;
     if (++troubledTicks > KNOCK_TICKS) {
@@ -80,7 +112,7 @@ final class PeerWatch {
     if (silentTicks >= REFUSED_TICKS && site.context().findsNoProcessAt(site.peer())) {
       return true;
     }
-    return troubledTicks > SUSPECT_TICKS
+    return troubledTicks > (blamesOwnNode() ? BUSY_TICKS : SUSPECT_TICKS)
         && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
             || Math.min(troubledTicks, ticksSinceAgent)
                 >= SUSPECT_TICKS * site.unrest().patienceWithSilence());

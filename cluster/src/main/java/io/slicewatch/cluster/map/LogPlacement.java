@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -15,11 +16,21 @@ import java.util.stream.Stream;
 public final class LogPlacement {
   private static final int SPARES = 2;
 
-  private final Map<Integer, String> machines = new HashMap<>();
+  private final Map<Integer, Member> members = new HashMap<>();
   private final boolean oneMachine;
 
+  /** Copies go on in one zone if only that is left. On one machine of several, they wait. */
+  private final boolean oneZone;
+
   public LogPlacement(List<Member> members) {
-    members.forEach(member -> machines.put(member.id(), member.machine()));
+    members.forEach(member -> this.members.put(member.id(), member));
+    oneZone =
+        members.stream()
+                .filter(member -> member.up() && !member.givesUpWork() && !member.zone().isEmpty())
+                .map(Member::zone)
+                .distinct()
+                .count()
+            <= 1;
     oneMachine =
         members.stream()
                 .filter(member -> !member.draining())
@@ -32,20 +43,22 @@ public final class LogPlacement {
   /** Whether two members may hold the two copies of a segment. */
   public boolean canPair(int first, int second) {
     return first != second
-        && machines.containsKey(first)
-        && machines.containsKey(second)
-        && (oneMachine || !sameMachine(first, second));
+        && members.containsKey(first)
+        && members.containsKey(second)
+        && (oneMachine || !sameMachine(first, second))
+        && (oneZone || !sameZone(first, second));
   }
 
   /**
    * Replaces the nodes that are down, draining or gone, where there is a replacement.
    *
-   * @param usable the members that may be given work
+   * @param usable the members that may hold a log, also those that have only just gone down
    */
   public static LogChain tend(LogChain chain, List<Member> usable, List<Member> members) {
     LogPlacement placement = new LogPlacement(members);
     List<Integer> ranked =
         usable.stream()
+            .filter(member -> member.fitness() == Member.Fitness.FIT)
             .map(Member::id)
             .sorted(Comparator.comparingLong(node -> rank(chain.id(), node)))
             .toList();
@@ -58,9 +71,11 @@ public final class LogPlacement {
       return chain;
     }
     List<Integer> candidates = placement.withSpares(pair.get(), ranked);
+    // A copy that is begun too soon is simply dropped when the missing holder returns.
+    List<Integer> running = usable.stream().filter(Member::up).map(Member::id).toList();
     List<Segment> segments = new ArrayList<>();
     for (Segment sealed : chain.segments().subList(0, chain.segments().size() - 1)) {
-      segments.add(sealed.isLost() ? sealed : placement.tend(sealed, ranked, candidates));
+      segments.add(sealed.isLost() ? sealed : placement.tend(sealed, running, candidates));
     }
     segments.add(chain.open());
     return chain.with(chain.trimOffset(), segments, candidates, chain.voucher());
@@ -77,9 +92,20 @@ public final class LogPlacement {
             .flatMap(List::stream)
             .filter(usable::contains)
             .toList();
-    List<Integer> joining =
-        pairAmong(preferred).orElseThrow().stream().filter(node -> !good.contains(node)).toList();
-    return sealed.heldBy(sealed.holders(), joining);
+    return pairAmong(preferred)
+        .map(pair -> pair.stream().filter(node -> !good.contains(node)).toList())
+        .map(joining -> sealed.heldBy(sealed.holders(), joining))
+        .orElse(sealed);
+  }
+
+  /** Whether two members that take work could hold a log, without those that are named. */
+  public static boolean canDoWithout(List<Member> members, List<Integer> nodes) {
+    List<Integer> others =
+        members.stream()
+            .filter(member -> member.available() && !nodes.contains(member.id()))
+            .map(Member::id)
+            .toList();
+    return new LogPlacement(members).pairAmong(others).isPresent();
   }
 
   /** The earliest two of these nodes that can pair. */
@@ -94,23 +120,37 @@ public final class LogPlacement {
     return Optional.empty();
   }
 
-  /** Spares come from further machines while there are any, and then from each of the pair's. */
+  /**
+   * Spares come from further zones and machines while there are any, and then from each of the
+   * pair's.
+   */
   private List<Integer> withSpares(List<Integer> pair, List<Integer> ranked) {
     List<Integer> chosen = new ArrayList<>(pair);
     for (int i = 0; i < SPARES; i++) {
       ranked.stream()
           .filter(node -> !chosen.contains(node))
           .min(
-              Comparator.comparingLong(
-                  node -> chosen.stream().filter(other -> sameMachine(node, other)).count()))
+              Comparator.<Integer>comparingLong(
+                      node -> chosen.stream().filter(other -> sameZone(node, other)).count())
+                  .thenComparingLong(
+                      node -> chosen.stream().filter(other -> sameMachine(node, other)).count()))
           .ifPresent(chosen::add);
     }
     return chosen;
   }
 
   private boolean sameMachine(int first, int second) {
-    String machine = machines.get(first);
-    return machine != null && machine.equals(machines.get(second));
+    return both(first, second, (one, other) -> one.machine().equals(other.machine()));
+  }
+
+  private boolean sameZone(int first, int second) {
+    return both(first, second, Member::sharesZoneWith);
+  }
+
+  private boolean both(int first, int second, BiPredicate<Member, Member> test) {
+    Member one = members.get(first);
+    Member other = members.get(second);
+    return one != null && other != null && test.test(one, other);
   }
 
   /** Rendezvous hashing, so that a change of members moves few spares. */

@@ -1,11 +1,14 @@
 package io.slicewatch.cluster.map;
 
+import java.util.Objects;
+
 /**
  * A node of the cluster. A node that comes back on an empty folder keeps its ID: an empty disk is
  * only the oldest of old disks.
  *
  * @param endpoint its {@code host:port}, for HTTP, emitters and peers alike
  * @param machine equal for nodes that fail together
+ * @param zone equal for machines that may fail together, or empty if it does not say
  * @param cores the cores that it can count on: its share, if nodes share a machine's
  * @param folderId tells its data folder from one that had this ID before, or 0 if it does not say
  * @param bootId its latest process that the controller has heard from, or {@link #NO_BOOT}. A map
@@ -18,36 +21,107 @@ public record Member(
     int id,
     String endpoint,
     String machine,
+    String zone,
     int cores,
     long memoryBytes,
     long folderId,
     long bootId,
     boolean up,
     boolean draining,
-    boolean shunned) {
+    boolean shunned,
+    Fitness fitness) {
   public static final long NO_BOOT = 0;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
 
-  /** A member that is up and takes work. */
-  public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, 0, NO_BOOT, true, false, false);
+  /**
+   * Whether a node should hold the open end of a log, for which every alert waits. One that should
+   * not keeps its shards, since their twins cover for it.
+   */
+  public enum Fitness {
+    FIT,
+    /** It answers slowly, or loses packets. */
+    SLOW,
+    /** Its process has been told to end. */
+    STOPPING
   }
 
-  public Member withState(boolean up, boolean draining) {
+  /** Maps that older releases stored have neither a zone nor a fitness. */
+  public Member {
+    zone = Objects.requireNonNullElse(zone, "");
+    fitness = Objects.requireNonNullElse(fitness, Fitness.FIT);
+  }
+
+  /** A member that is up and takes work. */
+  public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
     return new Member(
-        id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, shunned);
+        id, endpoint, machine, "", cores, memoryBytes, 0, NO_BOOT, true, false, false, Fitness.FIT);
+  }
+
+  public Member withState(boolean isUp, boolean isDraining) {
+    return withStanding(isUp, isDraining, shunned, fitness);
+  }
+
+  public Member withShunned(boolean now) {
+    return withStanding(up, draining, now, fitness);
+  }
+
+  public Member withFitness(Fitness now) {
+    return withStanding(up, draining, shunned, now);
+  }
+
+  /** This node as it describes itself, with what the controller has decided about a member. */
+  public Member heardAs(Member known) {
+    return withStanding(true, known.draining, known.shunned, known.fitness);
+  }
+
+  private Member withStanding(boolean isUp, boolean isDraining, boolean isShunned, Fitness fit) {
+    return new Member(
+        id,
+        endpoint,
+        machine,
+        zone,
+        cores,
+        memoryBytes,
+        folderId,
+        bootId,
+        isUp,
+        isDraining,
+        isShunned,
+        fit);
   }
 
   public Member withBoot(long newBootId) {
-    return new Member(
-        id, endpoint, machine, cores, memoryBytes, folderId, newBootId, up, draining, shunned);
+    return withIdentity(machine, zone, folderId, newBootId);
   }
 
   public Member withFolder(long newFolderId) {
+    return withIdentity(machine, zone, newFolderId, bootId);
+  }
+
+  public Member withMachine(String name) {
+    return withIdentity(name, zone, folderId, bootId);
+  }
+
+  public Member withZone(String name) {
+    return withIdentity(machine, name, folderId, bootId);
+  }
+
+  private Member withIdentity(String host, String place, long folder, long boot) {
     return new Member(
-        id, endpoint, machine, cores, memoryBytes, newFolderId, bootId, up, draining, shunned);
+        id,
+        endpoint,
+        host,
+        place,
+        cores,
+        memoryBytes,
+        folder,
+        boot,
+        up,
+        draining,
+        shunned,
+        fitness);
   }
 
   /**
@@ -61,14 +135,8 @@ public record Member(
     return folderId != 0 && other.folderId != 0 && folderId != other.folderId;
   }
 
-  public Member withMachine(String name) {
-    return new Member(
-        id, endpoint, name, cores, memoryBytes, folderId, bootId, up, draining, shunned);
-  }
-
-  public Member withShunned(boolean now) {
-    return new Member(
-        id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, now);
+  public boolean sharesZoneWith(Member other) {
+    return !zone.isEmpty() && zone.equals(other.zone);
   }
 
   /** Whether the work that it has should move away. */
@@ -78,6 +146,6 @@ public record Member(
 
   /** Whether new work may be placed here. */
   public boolean available() {
-    return up && !givesUpWork();
+    return up && !givesUpWork() && fitness == Fitness.FIT;
   }
 }

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.node;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class HealthCheck {
 
   private final Context context;
   private final DiskBudget budget;
+  private final LinkTimer links;
 
   /** The nodes that may be out of reach, with the knocks that each has left unanswered. */
   private final Map<Integer, Integer> knocks = new TreeMap<>();
@@ -37,9 +39,10 @@ final class HealthCheck {
   private int ticksSinceProbe;
   private int ticksWithoutRoom;
 
-  HealthCheck(Context context, DiskBudget budget) {
+  HealthCheck(Context context, DiskBudget budget, LinkTimer links) {
     this.context = context;
     this.budget = budget;
+    this.links = links;
   }
 
   void suspect(int node) {
@@ -72,10 +75,14 @@ final class HealthCheck {
           .filter(member -> !member.up())
           .limit(MOST_SUSPECTS)
           .forEach(member -> context.send(Address.agent(member.id()), new LogMessage.Knock()));
+      // A slow node has no logs left whose partners would notice that it still is.
+      map.members().stream()
+          .filter(member -> member.up() && member.fitness() == Member.Fitness.SLOW)
+          .forEach(member -> links.doubt(member.id()));
     }
   }
 
-  Health report() {
+  Health report(boolean isStopping) {
     List<Integer> unreachable =
         knocks.entrySet().stream()
             .filter(each -> each.getValue() > LINK_TICKS)
@@ -86,6 +93,9 @@ final class HealthCheck {
         probing && ticksSinceProbe >= DISK_TICKS,
         ticksWithoutRoom >= DISK_TICKS,
         unreachable,
-        List.copyOf(found.keySet()));
+        List.copyOf(found.keySet()),
+        links.slowNodes(),
+        links.isSelfSlow(),
+        isStopping);
   }
 }

@@ -79,7 +79,9 @@ public final class NodeAgent implements Actor {
   private final Errands errands;
   private final Supervisor supervisor;
   private final Rivalry rivalry;
+  private final LinkTimer linkTimer;
   private final HealthCheck health;
+  private final Departure departure;
   private final UnreadyPosts unreadyPosts;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
@@ -118,7 +120,9 @@ public final class NodeAgent implements Actor {
     this.supervisor = new Supervisor(context, services);
     this.unreadyPosts = new UnreadyPosts(context, bootId);
     this.rivalry = new Rivalry(context);
-    this.health = new HealthCheck(context, services.diskBudget());
+    this.linkTimer = new LinkTimer(context, supervisor::map, link::hurry);
+    this.health = new HealthCheck(context, services.diskBudget(), linkTimer);
+    this.departure = new Departure(context, link, supervisor::map);
   }
 
   @Override
@@ -181,11 +185,28 @@ public final class NodeAgent implements Actor {
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case LogMessage.AtHome _ -> health.heard(from.node());
       case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
+      case ControlMessage.Stumbled stumbled -> takeStumble(from, stumbled.node());
+      case ControlMessage.Ping ping -> takePing(from, ping);
+      case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong.round());
       case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
       case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
+    }
+  }
+
+  private void takeStumble(Address log, int partner) {
+    linkTimer.doubt(partner);
+    if (linkTimer.isSelfSlow()) {
+      context.send(log, new ControlMessage.OwnLinksAreSlow());
+    }
+  }
+
+  private void takePing(Address from, ControlMessage.Ping ping) {
+    context.send(from, new ControlMessage.Pong(ping.round()));
+    if (ping.doubts()) {
+      linkTimer.doubtedBy(from.node());
     }
   }
 
@@ -212,7 +233,7 @@ public final class NodeAgent implements Actor {
             context.monotonicNs(),
             memory.vote(),
             echo(),
-            health.report(),
+            health.report(departure.hasBegun()),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -353,6 +374,7 @@ public final class NodeAgent implements Actor {
           context.send(caller, withOwnWaits(ControllerStatus.leaderless(0, List.of())));
       case Request _ when rivalry.hasStoodDown() ->
           context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
+      case Request.HandOver _ -> departure.begin(caller);
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
       case Request.OverrideVoters _ when rivalry.describe() != null ->

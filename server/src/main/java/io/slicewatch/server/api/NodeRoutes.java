@@ -6,6 +6,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -22,7 +23,7 @@ final class NodeRoutes {
 
   record Joined(String cluster, int node, Map<Integer, String> seeds) {}
 
-  record Drain(@Nullable Integer node, boolean cancel) {}
+  record Drain(@Nullable Integer node, @Nullable List<@Nullable Integer> nodes, boolean cancel) {}
 
   record Vouch(@Nullable Integer node, boolean restored) {}
 
@@ -40,6 +41,9 @@ final class NodeRoutes {
     return List.of(
         Route.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
         Route.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
+        Route.read(
+            "/v1/nodes/can-stop",
+            call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
         Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
         Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
@@ -64,7 +68,22 @@ final class NodeRoutes {
   }
 
   private Answer drain(Drain drain) {
-    return carryOut(new Request.Drain(Call.required(drain.node(), "node"), drain.cancel()));
+    List<Integer> nodes = new ArrayList<>();
+    if (drain.nodes() != null) {
+      drain.nodes().forEach(node -> nodes.add(Call.required(node, "nodes")));
+    }
+    if (drain.node() != null || nodes.isEmpty()) {
+      nodes.add(Call.required(drain.node(), "node"));
+    }
+    return carryOut(new Request.Drain(nodes, drain.cancel()));
+  }
+
+  private Answer canStop(int node) {
+    Survey survey = Survey.take(cluster, _ -> true);
+    if (survey.view().notReady() == null && node >= survey.map().control().nextNode()) {
+      throw HttpFailure.badRequest("the cluster has no node " + node);
+    }
+    return Answer.json(StopCheck.of(survey, node));
   }
 
   private Answer override(Gone gone) {

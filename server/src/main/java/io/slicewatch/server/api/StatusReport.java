@@ -68,6 +68,7 @@ record StatusReport(
       int id,
       String endpoint,
       String machine,
+      @Nullable String zone,
       boolean up,
       boolean draining,
       boolean voter,
@@ -85,6 +86,7 @@ record StatusReport(
       boolean answering,
       long storedBytes,
       @Nullable Integer sources,
+      @Nullable Integer standbyConnections,
       @Nullable Long accepted,
       @Nullable Long lagMs,
       @Nullable String pressure,
@@ -207,6 +209,7 @@ record StatusReport(
         member.id(),
         member.endpoint(),
         member.machine(),
+        member.zone().isEmpty() ? null : member.zone(),
         process != null,
         member.draining(),
         survey.map().voters().contains(member.id()),
@@ -237,6 +240,7 @@ record StatusReport(
           null,
           null,
           null,
+          null,
           problem);
     }
     return new LogRow(
@@ -246,6 +250,7 @@ record StatusReport(
         true,
         storedBytes,
         lane.openSources(),
+        lane.standbyConnections(),
         lane.accepted(),
         Words.lagMs(lane.nowNs(), lane.frontier().commonNs()),
         Words.of(lane.pressure()),

@@ -197,7 +197,7 @@ final class Waits {
     }
   }
 
-  private static boolean overlap(ShardCopy one, ShardCopy other) {
+  static boolean overlap(ShardCopy one, ShardCopy other) {
     return Long.compareUnsigned(one.firstPosition(), other.lastPosition()) <= 0
         && Long.compareUnsigned(other.firstPosition(), one.lastPosition()) <= 0;
   }

@@ -27,7 +27,10 @@ public final class Balancer {
   /** Nodes that are closer than this are even enough, however small the pieces that could move. */
   private static final double LEAST_DIFFERENCE = 0.25;
 
-  /** Moving a log stalls its sources, so it costs this many moves, and follows a calm minute. */
+  /**
+   * Moving a log holds every alert for a moment, so it costs this many moves, and follows a calm
+   * minute.
+   */
   private static final double LOG_PRICE = 2;
 
   private static final int CALM_SECONDS = 55;
@@ -49,6 +52,7 @@ public final class Balancer {
   private final Cost cost;
   private final Budget budget;
   private final Cuts cuts;
+  private final LaneSpreader lanes;
   private final List<Range> ranges;
   private final int leastRanges;
   private int count;
@@ -60,6 +64,7 @@ public final class Balancer {
     this.cost = plan.cost;
     this.budget = plan.budget;
     this.cuts = new Cuts(plan.nodes, loads);
+    this.lanes = new LaneSpreader(plan);
     this.ranges = Range.of(plan.map());
     this.leastRanges = Sizing.leastRanges(plan.map());
     this.count = ranges.size();
@@ -71,6 +76,7 @@ public final class Balancer {
       return;
     }
     LogSpreader.spread(plan);
+    new LaneSpreader(plan).spread();
     Balancer balancer = new Balancer(plan);
     balancer.cutOversized();
     balancer.cutForNewNodes();
@@ -248,6 +254,7 @@ public final class Balancer {
   private Stream<Step> move(LogChain log, Member giver, Member taker) {
     List<Integer> pair = log.open().holders();
     if (!loads.isInUse(log.id())
+        || (log.id() != LogChain.VERDICTS && !lanes.allowsMove(giver, taker))
         || !pair.equals(log.candidates().subList(0, 2))
         || !pair.stream().allMatch(plan::isAvailable)) {
       return Stream.empty();

@@ -58,8 +58,12 @@ final class LogSpreader {
     plan.moveLog(log, primary, backup, "");
   }
 
-  /** Connections limit a node as much as cores do, so cores beyond a few earn no more logs. */
   private double share(Member node, int more) {
-    return (double) (counts.getOrDefault(node.id(), 0) + more) / Math.min(node.cores(), 4);
+    return perCore(node, counts.getOrDefault(node.id(), 0) + more);
+  }
+
+  /** Connections limit a node as much as cores do, so cores beyond a few earn no more logs. */
+  static double perCore(Member node, int logs) {
+    return (double) logs / Math.min(node.cores(), 4);
   }
 }

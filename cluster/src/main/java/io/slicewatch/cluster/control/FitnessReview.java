@@ -1,0 +1,87 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.control.ControlMessage.Health;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Member.Fitness;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which nodes are too slow for logs, or about to stop.
+ *
+ * <p>A node is slow when another finds it so and it finds most of its own links slow. If two find
+ * only each other slow, the link between them is, and one gives way. Few nodes are called slow at a
+ * time, so that a load which is too much for any node does not drive the logs from one to the next.
+ */
+final class FitnessReview {
+  private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
+  private static final long FORGIVEN_AFTER_NS = Duration.ofSeconds(20).toNanos();
+  private static final int MEMBERS_A_SLOW_NODE = 10;
+
+  private record Complaint(int by, long atNs) {}
+
+  private final Map<Integer, Complaint> complaints = new HashMap<>();
+  private final Map<Integer, Long> admittedNs = new HashMap<>();
+  private final Map<Integer, Boolean> stopping = new HashMap<>();
+  private final long startNs;
+
+  FitnessReview(long nowNs) {
+    this.startNs = nowNs;
+  }
+
+  /** Takes a node's report, and tells whether it should be reviewed at once. */
+  boolean record(Member member, Health health, long nowNs) {
+    health.foundSlow().forEach(node -> complaints.put(node, new Complaint(member.id(), nowNs)));
+    if (health.isSlow()) {
+      admittedNs.put(member.id(), nowNs);
+    }
+    stopping.put(member.id(), health.isStopping());
+    return health.isSlow()
+        || !health.foundSlow().isEmpty()
+        || health.isStopping() != (member.fitness() == Fitness.STOPPING);
+  }
+
+  ClusterMap review(ClusterMap before, long nowNs) {
+    complaints.values().removeIf(complaint -> nowNs - complaint.atNs > FORGIVEN_AFTER_NS);
+    admittedNs.values().removeIf(atNs -> nowNs - atNs > FRESH_NS);
+    stopping.keySet().removeIf(node -> before.member(node) == null);
+    ClusterMap map = before;
+    for (Member member : before.members()) {
+      Fitness found = fitnessOf(member, map, nowNs);
+      if (found != Fitness.FIT && !LogPlacement.canDoWithout(map.members(), List.of(member.id()))) {
+        found = Fitness.FIT;
+      }
+      if (found != member.fitness()) {
+        map = map.with(member.withFitness(found));
+      }
+    }
+    return map;
+  }
+
+  private Fitness fitnessOf(Member member, ClusterMap map, long nowNs) {
+    int node = member.id();
+    if (stopping.getOrDefault(node, member.fitness() == Fitness.STOPPING)) {
+      return Fitness.STOPPING;
+    }
+    Complaint complaint = complaints.get(node);
+    if (member.fitness() == Fitness.SLOW) {
+      return complaint != null || nowNs - startNs < FORGIVEN_AFTER_NS ? Fitness.SLOW : Fitness.FIT;
+    }
+    if (complaint == null || nowNs - complaint.atNs > FRESH_NS || !member.up()) {
+      return Fitness.FIT;
+    }
+    Complaint back = complaints.get(complaint.by);
+    boolean isMutual =
+        back != null
+            && back.by == node
+            && node > complaint.by
+            && !admittedNs.containsKey(complaint.by);
+    long slow = map.members().stream().filter(m -> m.up() && m.fitness() == Fitness.SLOW).count();
+    boolean hasPlace = slow < Math.ceilDiv(map.members().size(), MEMBERS_A_SLOW_NODE);
+    return hasPlace && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
+  }
+}

@@ -1,0 +1,69 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.ShardCopy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Whether a node can be stopped now, with no pause in alerts and nothing left without a running
+ * copy. Trouble with nodes that share nothing with it does not count.
+ *
+ * @param reasons why not
+ */
+record StopCheck(boolean safe, List<String> reasons) {
+  static StopCheck of(Survey survey, int node) {
+    ClusterMap map = survey.map();
+    ControllerStatus controller = survey.controller();
+    if (controller == null || controller.leader() == ControllerStatus.NO_LEADER) {
+      return new StopCheck(false, List.of("the controller has no leader"));
+    } else if (survey.view().notReady() != null) {
+      return new StopCheck(false, List.of(survey.view().notReady()));
+    } else if (map.member(node) == null) {
+      return new StopCheck(true, List.of());
+    }
+    List<String> reasons = new ArrayList<>();
+    if (!LogPlacement.canDoWithout(map.members(), List.of(node))) {
+      reasons.add("no two other nodes could hold the logs");
+    }
+    Set<Integer> partners = new TreeSet<>(map.voters().contains(node) ? map.voters() : List.of());
+    for (LogChain log : map.logs()) {
+      if (log.segments().stream().anyMatch(segment -> segment.involves(node))) {
+        log.segments().forEach(segment -> partners.addAll(segment.holders()));
+        addLog(reasons, survey, log, node);
+      }
+    }
+    for (ShardCopy copy : map.shards().stream().filter(each -> each.node() == node).toList()) {
+      List<ShardCopy> others =
+          map.shards().stream()
+              .filter(other -> other.node() != node && Waits.overlap(copy, other))
+              .toList();
+      others.forEach(other -> partners.add(other.node()));
+      if (others.stream().anyMatch(other -> !other.live()) || others.isEmpty()) {
+        reasons.add("the twin of shard " + copy.id() + " is being made");
+      }
+    }
+    partners.remove(node);
+    Waits.of(survey, List.of()).stream()
+        .filter(wait -> !Collections.disjoint(wait.nodes(), partners) || survey.hearsOtherRelease())
+        .forEach(wait -> reasons.add(wait.reason()));
+    return new StopCheck(reasons.isEmpty(), reasons.stream().distinct().toList());
+  }
+
+  private static void addLog(List<String> reasons, Survey survey, LogChain log, int node) {
+    String name = log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
+    LaneStatus lane = survey.lanes().get(log.id());
+    if (!log.candidates().stream().limit(2).toList().equals(log.open().holders())) {
+      reasons.add(name + " is moving");
+    } else if (log.primary().node() == node && lane != null && !lane.isReadyToHandOver()) {
+      reasons.add("the sources of " + name + " are still connecting to its backup");
+    }
+  }
+}
