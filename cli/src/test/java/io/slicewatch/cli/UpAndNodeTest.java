@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,13 +108,18 @@ class UpAndNodeTest {
             () -> verdicts(resumed, "no_hold_on_closed_account"),
             found ->
                 found.toString().contains("\"late\"") && found.toString().contains("whenever"));
+    // The gap reaches back to the outage, so it may by now have withdrawn "after".
+    Predicate<JsonNode> withdraws =
+        verdict -> verdict.path("withdraws").equals(all.getLast().path("id"));
+    Predicate<JsonNode> suspects =
+        verdict ->
+            verdict.has("suspect")
+                && verdict.path("evidence").equals(all.getLast().path("evidence"));
+    assertThat(doubted.stream().filter(suspects).count())
+        .isEqualTo(doubted.stream().filter(withdraws).count());
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict) && !verdict.path("binding").isEmpty())
-        // The gap reaches back to the outage, so it may by now have withdrawn "after".
-        .filteredOn(verdict -> !verdict.path("withdraws").equals(all.getLast().path("id")))
-        .filteredOn(verdict ->
-            !(verdict.has("suspect")
-                && verdict.path("evidence").equals(all.getLast().path("evidence"))))
+        .filteredOn(withdraws.or(suspects).negate())
         .map(verdict ->
             verdict.at("/binding/account").asString()
                 + " "
@@ -444,6 +451,13 @@ class UpAndNodeTest {
     assertRefused(slicewatch("node", "--data", stray, strayPort, "--init"), "an earlier cluster");
     Files.copy(fresh.resolve("node-1/membership"), Path.of(stray, "membership"));
     assertRefused(slicewatch("node", "--data", stray, strayPort), "which is another");
+
+    try (Stream<Path> maps = Files.walk(fresh.resolve("node-0/state/controller"))) {
+      for (Path map : maps.filter(Files::isRegularFile).toList()) {
+        Files.copy(map, Path.of(stray, "state/controller", "copied-" + map.getFileName()));
+      }
+    }
+    assertRefused(slicewatch("node", "--data", stray, strayPort), "more than one cluster");
   }
 
   private static void assertRefused(Processes.Ended ended, String why) {

@@ -10,9 +10,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,18 @@ final class Margins {
         high[i] = Math.addExact(high[i], Math.max(0, amount));
       }
     }
+
+    boolean isOpen(int variable) {
+      return low[variable] != high[variable];
+    }
+
+    /** This box, if one of its sums has yet to add its amounts. */
+    Box without(long[] amounts) {
+      Box box = new Box(low.clone(), high.clone());
+      Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
+      Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
+      return box;
+    }
   }
 
   /**
@@ -71,6 +86,11 @@ final class Margins {
   private long[] @Nullable [] knownAmounts = {};
 
   private int amountsState = -1;
+
+  /**
+   * By a sum's index and the values that it meets, the index up to which no order has a failure.
+   */
+  private final Map<List<Object>, Integer> clearEnds = new HashMap<>();
 
   /** Takes all the events of a slice that race with any that it will be asked about. */
   Margins(ScenarioSteps steps, List<SliceEvent> slice) {
@@ -102,19 +122,14 @@ final class Margins {
    * Rules on the failure of one event of the slice, given the instance that it met.
    *
    * @param tried the part of the trace around it whose every order has been tried, if any
-   * @param storedErrorNs how far a time that the instance holds may be off, at least
    */
-  Ruling judge(
-      int index, InstanceState met, Crossing earlier, @Nullable Span tried, int storedErrorNs) {
+  Ruling judge(int index, InstanceState met, Crossing earlier, @Nullable Span tried) {
     SliceEvent event = slice.get(index);
     Line failed = met.isLive() && !event.isLost() ? line(event, met, new long[0], 0) : null;
     if (failed == null || !failed.fails()) {
       return Ruling.STANDS;
     }
-    long errorNs =
-        Math.max(
-            ScenarioSteps.elapsedErrorNs(met, event, StoredErrors.OWN),
-            (long) event.errorNs() + storedErrorNs);
+    long errorNs = steps.elapsedErrorNs(met, event, StoredErrors.OWN);
     if (steps.commutation.testsTime(event.trigger())
         && !(fails(line(event, met, new long[0], -errorNs))
             && fails(line(event, met, new long[0], errorNs)))) {
@@ -245,27 +260,91 @@ final class Margins {
     return !rivals.isEmpty() && !isOfOneSource && !unordered(index, isRival, 1).isEmpty();
   }
 
-  /**
-   * Whether an observer or a sum that may have come before an event overflows on the instance that
-   * it met.
-   */
+  /** Whether an event or one that races with it may overflow, in an order that goes untried. */
   boolean mayMeetOverflow(int index, InstanceState met) {
-    return met.isLive()
-        && !isOfOneSource
-        && triggers.stream().anyMatch(steps.commutation::mayFreezeUntried)
-        && !unordered(index, i -> i > index && overflows(i, met), 1).isEmpty();
+    boolean mayRace = met.isLive() && !isOfOneSource && steps.commutation.mayFreezeUntried();
+    List<Integer> racers = mayRace ? unordered(index, _ -> true, Integer.MAX_VALUE) : List.of();
+    return !racers.isEmpty()
+        && racers.add(index)
+        && inSomeOrder(racers, index, met, _ -> frame.overflowed());
   }
 
   /** The same for an instance's deadline. */
   boolean mayMeetOverflow(InstanceState due) {
     long lastNs = due.due().lastNs();
-    return IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1))
-        .anyMatch(i -> slice.get(i).span().firstNs() <= lastNs && overflows(i, due));
+    IntStream later =
+        IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1));
+    List<Integer> racers =
+        later.filter(i -> slice.get(i).span().firstNs() <= lastNs).boxed().toList();
+    return due.isLive() && inSomeOrder(racers, 0, due, _ -> frame.overflowed());
   }
 
-  private boolean overflows(int index, InstanceState met) {
+  /**
+   * Whether a sum and the later ones near it may have a failure in another order, though the
+   * trace's has none. The first event that such an order leaves out races with all that it moves.
+   */
+  boolean mayFailInAnotherOrder(int index, Scenario before) {
     SliceEvent event = slice.get(index);
-    return steps.commutation.mayFreezeUntried(event.trigger()) && steps.overflows(event, met);
+    Scenario after = steps.asRows(before.withoutFailures(), event);
+    if (!after.own().isLive()
+        || after.own().variables() == null
+        || after.hasFailed()
+        || !steps.commutation.isSum(event.trigger(), before.stateMet())) {
+      return false;
+    }
+    // Far from the limit, one look at twice as many events serves for half of them.
+    int end = firstFrom(event.span().lastNs() + reachNs + 1);
+    int clearEnd = clearEnds.getOrDefault(before.own().keyAt(index), 0);
+    int far = end <= clearEnd ? clearEnd : Math.min(slice.size(), 2 * end - index);
+    if (end <= clearEnd
+        || !inSomeOrder(
+            IntStream.range(index, far).boxed().toList(),
+            index + 1,
+            after.own(),
+            line -> fails(line) || frame.overflowed())) {
+      clearEnds.put(after.own().keyAt(index + 1), far);
+      return false;
+    }
+    List<Integer> added = new ArrayList<>(List.of(index));
+    for (int i = index + 1; i < end; i++) {
+      Scenario next = isNear(i, event) ? steps.asRows(after, slice.get(i)) : after;
+      if (next.hasFailed() ? !next.own().resembles(after.own()) : !next.own().isLive()) {
+        break;
+      } else if (!next.hasFailed() && isNear(i, event) && addsSomething(i, after.own())) {
+        added.add(i);
+        after = next;
+      }
+    }
+    return added.size() > 1 && inSomeOrder(added, end, after.own(), Margins::fails);
+  }
+
+  /**
+   * Whether one of some events may have an outcome, after any of the sums among the others.
+   *
+   * @param firstLater the instance has the amounts of the events before this one
+   */
+  private boolean inSomeOrder(
+      List<Integer> events, int firstLater, InstanceState met, Predicate<@Nullable Line> outcome) {
+    // This box holds the totals themselves, which may fit where their differences do not.
+    met.load(frame, declared);
+    long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();
+    IntStream.range(0, totals.length).forEach(i -> frame.setNumber(i, 0));
+    InstanceState zero = InstanceState.untimed(met.state(), InstanceState.pack(frame, declared));
+    Box all = new Box(totals, totals.clone());
+    try {
+      events.stream()
+          .filter(i -> addsSomething(i, met))
+          .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
+      return events.stream()
+          .anyMatch(i -> {
+            Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
+            return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
+                && !slice.get(i).isLost()
+                && atAnyCorner(slice.get(i), zero, new long[0], box, outcome);
+          });
+    } catch (ArithmeticException overflow) {
+      return true;
+    }
   }
 
   /** Up to so many of the wanted events that are not known to come before or after one. */
@@ -408,21 +487,32 @@ final class Margins {
   }
 
   private boolean failsThroughout(SliceEvent event, InstanceState met, long[] shift, Box box) {
-    int[] totals =
-        IntStream.range(0, box.low.length).filter(i -> box.low[i] != box.high[i]).toArray();
-    Line first = null;
-    for (int corner = 0; totals.length <= MOST_TOTALS && corner < 1 << totals.length; corner++) {
+    Set<Line> taken = new HashSet<>();
+    return !atAnyCorner(
+        event, met, shift, box, line -> !fails(line) || (taken.add(line) && taken.size() > 1));
+  }
+
+  /** Whether an event has an outcome at some corner of a box. Too many totals move in step. */
+  private boolean atAnyCorner(
+      SliceEvent event,
+      InstanceState met,
+      long[] shift,
+      Box box,
+      Predicate<@Nullable Line> outcome) {
+    int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
+    for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
       long[] at = Arrays.copyOf(shift, box.low.length);
-      for (int i = 0; i < totals.length; i++) {
-        at[totals[i]] += (corner >>> i & 1) == 0 ? box.low[totals[i]] : box.high[totals[i]];
+      for (int i = 0, total = 0; i < at.length; i++) {
+        at[i] +=
+            box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0
+                ? box.high[i]
+                : box.low[i];
       }
-      Line line = line(event, met, at, 0);
-      if (!fails(line) || (first != null && !first.equals(line))) {
-        return false;
+      if (outcome.test(line(event, met, at, 0))) {
+        return true;
       }
-      first = line;
     }
-    return first != null;
+    return totals > MOST_TOTALS && outcome.test(null);
   }
 
   private static boolean fails(@Nullable Line line) {
