@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
   private final World world;
   private final Shape shape;
+  private final int zones;
   private final long clusterId;
   private final Map<Integer, Member> members = new TreeMap<>();
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
@@ -36,6 +37,12 @@ public final class SimulatedCluster {
 
   /** Founds a cluster. */
   public SimulatedCluster(World world, Shape shape, Map<String, String> ruleFiles) {
+    this(world, shape, ruleFiles, 0);
+  }
+
+  /** Founds a cluster whose nodes are dealt round so many zones, or name none. */
+  public SimulatedCluster(World world, Shape shape, Map<String, String> ruleFiles, int zones) {
+    this.zones = zones;
     this.world = world;
     this.shape = shape;
     this.clusterId = world.newRandom().nextLong();
@@ -142,7 +149,7 @@ public final class SimulatedCluster {
   private void addMember(Host host) {
     String endpoint = host.endpoint();
     members.put(
-        host.id(), Member.of(host.id(), endpoint, machineOf(endpoint), 2, shape.memoryBytes()));
+        host.id(), Member.of(host.id(), endpoint, machineOf(endpoint), 2, shape.memoryBytes()).withZone(zones == 0 ? "" : "zone-" + host.id() % zones));
   }
 
   private void startAgent(int node, NodeConfig.@Nullable Founding founding) {

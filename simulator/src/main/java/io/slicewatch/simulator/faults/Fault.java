@@ -74,6 +74,8 @@ public enum Fault {
   SOURCE_VANISHES,
   /** An operator dismisses such gaps. */
   DISMISSAL,
+  /** A node is told to stop, and is killed once it has handed its logs over, or sooner. */
+  STOP_WITH_NOTICE,
   /** Before any other fault, CPU and network get a cost, and the load is far above capacity. */
   OVERLOAD,
   /** All through the run, one source's event is followed within microseconds by another's. */

@@ -15,6 +15,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.ClockLimits;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -33,6 +34,8 @@ import java.util.random.RandomGenerator;
 public final class Nemesis {
   private static final int MOST_JOINS = 2;
   private static final long MOVE_LASTS_NS = MILLISECONDS.toNanos(300);
+
+  private static final Duration LONGEST_NOTICE = Duration.ofSeconds(1);
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -176,6 +179,7 @@ public final class Nemesis {
       case NODE_LOSS -> loseNode();
       case JOIN -> join();
       case DRAIN -> drain();
+      case STOP_WITH_NOTICE -> stopWithNotice(schedule.pick(cluster.hosts()));
       case SPLIT_SHARD, MERGE_SHARDS, MOVE_SHARD, MOVE_LOG, ADD_LANE ->
           request(
               fault,
@@ -238,6 +242,32 @@ public final class Nemesis {
         }
       });
     }
+  }
+
+  /** The node is killed in the end even if the faults have stopped, as it would not run on. */
+  private void stopWithNotice(Host host) {
+    if (!host.running()) {
+      return;
+    }
+    schedule.note("STOP_WITH_NOTICE of node " + host.id());
+    operator.ask(Address.agent(host.id()), new Request.HandOver(), _ -> {});
+    schedule.undoWithin(
+        LONGEST_NOTICE,
+        "the notice of node " + host.id(),
+        () -> {
+          if (stopped) {
+            host.kill();
+            cluster.boot(host);
+          } else {
+            strike(Fault.KILL, host);
+          }
+        });
+  }
+
+  private void strike(Fault fault, Host host) {
+    guesses.struck(fault);
+    tenants.forEach(Tenant::noteFaultOfCluster);
+    nodes.strike(fault, host);
   }
 
   private void join() {

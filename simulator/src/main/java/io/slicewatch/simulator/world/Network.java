@@ -39,10 +39,14 @@ public final class Network {
 
   private static final int ENCODING_SAMPLE = 64;
 
+  private static final long RETRANSMIT_NS = 200_000_000;
+  private static final long LAST_RETRANSMIT_NS = 1_000_000_000;
+
   private static final class Link {
     final List<Runnable> waiting = new ArrayList<>();
     long lastArrivalNs;
     long extraDelayNs;
+    int lossPercent;
     boolean cut;
     boolean keepsMessages;
   }
@@ -57,6 +61,7 @@ public final class Network {
   private final Set<FakeConnection> connections = new LinkedHashSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private Filter filter = (_, _, _) -> false;
+  private long connectionsOpened;
   private long minDelayNs = 100_000;
   private long maxDelayNs = 500_000;
 
@@ -94,6 +99,15 @@ public final class Network {
     return () -> slowed.forEach(link -> link.extraDelayNs = 0);
   }
 
+  /**
+   * Loses a share of the packets between two hosts, both ways. As with TCP, what a lost packet held
+   * comes later, and so does all that follows it.
+   */
+  public void losePackets(int one, int other, int percent) {
+    link(one, other).lossPercent = percent;
+    link(other, one).lossPercent = percent;
+  }
+
   /** Cuts one direction between two hosts. */
   public void cut(int from, int to) {
     Link link = link(from, to);
@@ -128,6 +142,7 @@ public final class Network {
       Host from, String endpoint, int lane, FakeConnection.Handler handler) {
     FakeConnection connection = new FakeConnection(this, from, endpoints.get(endpoint), handler);
     connections.add(connection);
+    connectionsOpened++;
     connection.open(lane);
     return connection;
   }
@@ -147,6 +162,11 @@ public final class Network {
       world.schedule(untilClosed.toNanos(), connection::reset);
       world.schedule(untilClosed.plus(untilPassedOn).toNanos(), passOn);
     }
+  }
+
+  /** How many connections emitters have opened so far. */
+  public long connectionsOpened() {
+    return connectionsOpened;
   }
 
   void bind(Host host) {
@@ -227,6 +247,11 @@ public final class Network {
     }
     long nowNs = world.elapsedNs();
     long delayNs = sendingNs + link.extraDelayNs + random.nextLong(minDelayNs, maxDelayNs + 1);
+    for (long retryNs = RETRANSMIT_NS;
+        link.lossPercent > 0 && random.nextInt(100) < link.lossPercent && retryNs < LAST_RETRANSMIT_NS;
+        retryNs *= 2) {
+      delayNs += retryNs;
+    }
     link.lastArrivalNs = Math.max(link.lastArrivalNs, nowNs + delayNs);
     world.schedule(link.lastArrivalNs - nowNs, arrival);
   }

@@ -1,0 +1,115 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A cluster whose sources each have a host of their own, and break a rule with every event. */
+final class Pingers implements AutoCloseable {
+  static final int SOURCES = 24;
+
+  private static final String RULES =
+      """
+      event ping(id: key)
+      rule every_ping per id { state start { on ping fail "ping" } }
+      """;
+  private static final Duration STEP = Duration.ofMillis(50);
+
+  final World world = new World(1);
+  final SimulatedCluster cluster;
+  final Operator operator;
+  private final Subscriber subscriber;
+  private final List<Application> sources;
+  private int pings;
+  private int timed;
+
+  Pingers(int nodes, int lanes, int zones) {
+    Shape shape = new Shape(nodes, nodes, lanes, nodes, 1L << 30, Duration.ofSeconds(30));
+    cluster = new SimulatedCluster(world, shape, Map.of("all", RULES), zones);
+    subscriber = new Subscriber(cluster);
+    operator = new Operator(cluster);
+    world.runFor(Duration.ofSeconds(5));
+    List<EventSchema> schemas = List.of(RuleSet.compile(RULES).event("ping"));
+    sources =
+        IntStream.range(0, SOURCES)
+            .mapToObj(i -> new Application(cluster, "source-" + i, schemas, 1 << 16, 0))
+            .toList();
+    world.runFor(Duration.ofSeconds(3));
+    ping(5);
+    var _ = takeWorstAlert();
+  }
+
+  void ping(int seconds) {
+    long untilNs = world.elapsedNs() + Duration.ofSeconds(seconds).toNanos();
+    pingUntil(() -> world.elapsedNs() >= untilNs, seconds + 1);
+  }
+
+  void pingUntil(BooleanSupplier done, int mostSeconds) {
+    long untilNs = world.elapsedNs() + Duration.ofSeconds(mostSeconds).toNanos();
+    while (!done.getAsBoolean()) {
+      assertThat(world.elapsedNs()).as("the wait of %d s", mostSeconds).isLessThan(untilNs);
+      sources.get(pings % SOURCES).emit("ping", Map.of("id", "ping-" + pings++));
+      world.runFor(STEP);
+    }
+  }
+
+  /** The greatest delay of the alerts that have come since this was last called. */
+  Duration takeWorstAlert() {
+    List<Subscriber.Delivery> all = subscriber.deliveries();
+    long worstNs =
+        all.subList(timed, all.size()).stream()
+            .mapToLong(each -> each.arrivedNs() - each.verdict().timeNs())
+            .max()
+            .orElseThrow();
+    timed = all.size();
+    return Duration.ofNanos(worstNs);
+  }
+
+  LogChain lane(int id) {
+    return cluster.map().log(id);
+  }
+
+  List<Integer> primaries() {
+    return cluster.map().lanes().stream().map(lane -> lane.primary().node()).toList();
+  }
+
+  boolean writesToALog(int node) {
+    return cluster.map().logs().stream().anyMatch(log -> log.open().holders().contains(node));
+  }
+
+  List<String> waitsAt(int node) {
+    return operator.await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
+        .stream()
+        .flatMap(status -> ((ControllerStatus) status).waits().stream())
+        .map(ControllerStatus.Wait::reason)
+        .toList();
+  }
+
+  void assertEveryPingIsOneViolation() {
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(subscriber.verdicts()).hasSize(pings).allMatch(Verdict::isViolation);
+    assertThat(subscriber.verdicts()).extracting(Verdict::binding).doesNotHaveDuplicates();
+  }
+
+  @Override
+  public void close() {
+    world.shutDown();
+  }
+}

@@ -1,0 +1,93 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node that runs, but loses packets or keeps stalling, is the one that loses its logs. */
+class SlowNodeTest {
+  @ParameterizedTest
+  @CsvSource({"3, 0, 20", "5, 0, 20", "5, 1, 20", "5, 0, 5"})
+  void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(int nodes, int role, int percent) {
+    try (Pingers rig = new Pingers(nodes, 2, 0)) {
+      List<Integer> pair = rig.lane(0).open().holders();
+      int lossy = pair.get(role);
+      int sound = pair.get(1 - role);
+      losePackets(rig, lossy, percent);
+      rig.pingUntil(() -> !rig.writesToALog(lossy), percent > 10 ? 6 : 15);
+      rig.ping(3);
+      var _ = rig.takeWorstAlert();
+      rig.ping(40);
+
+      assertThat(rig.lane(0).primary().node()).isEqualTo(sound);
+      assertThat(slowNodes(rig)).containsExactly(lossy);
+      assertThat(rig.waitsAt(sound)).anyMatch(wait -> wait.matches("node " + lossy + " .*slowly.*"));
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));
+
+      losePackets(rig, lossy, 0);
+      rig.pingUntil(() -> slowNodes(rig).isEmpty(), 30);
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  void aPrimaryThatKeepsStallingIsEvicted() {
+    try (Pingers rig = new Pingers(5, 2, 0)) {
+      Host primary = rig.world.host(rig.primaries().getFirst());
+      for (long atMs = 0; atMs < 8000; atMs += 550) {
+        rig.world.schedule(Duration.ofMillis(atMs).toNanos(), primary::pause);
+        rig.world.schedule(Duration.ofMillis(atMs + 450).toNanos(), primary::resume);
+      }
+      rig.pingUntil(() -> !rig.writesToALog(primary.id()), 6);
+
+      assertThat(slowNodes(rig)).containsExactly(primary.id());
+      rig.ping(8);
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  void aLogLeavesALinkThatAloneLosesPackets() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      List<Integer> pair = rig.lane(0).open().holders();
+      rig.world.network().losePackets(pair.getFirst(), pair.getLast(), 20);
+      rig.pingUntil(() -> !rig.lane(0).open().holders().containsAll(pair), 6);
+
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  void shortPausesOfEachNodeAndLossesEverywhereCondemnNobody() {
+    try (Pingers rig = new Pingers(5, 2, 0)) {
+      rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
+      for (Host node : rig.cluster.hosts()) {
+        node.pause();
+        rig.world.schedule(Duration.ofMillis(400).toNanos(), node::resume);
+        rig.ping(2);
+      }
+      rig.cluster.hosts().forEach(node -> losePackets(rig, node.id(), 10));
+      rig.ping(30);
+      rig.cluster.hosts().forEach(node -> losePackets(rig, node.id(), 0));
+
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  private static void losePackets(Pingers rig, int node, int percent) {
+    rig.world.hosts().forEach(other -> rig.world.network().losePackets(node, other.id(), percent));
+  }
+
+  private static List<Integer> slowNodes(Pingers rig) {
+    return rig.cluster.map().members().stream()
+        .filter(member -> member.fitness() == Member.Fitness.SLOW)
+        .map(Member::id)
+        .toList();
+  }
+}
