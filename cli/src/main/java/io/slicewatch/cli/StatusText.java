@@ -122,6 +122,7 @@ final class StatusText {
   private String[] nodeRow(JsonNode node) {
     String state = node.path("up").asBoolean() ? "up" : "DOWN";
     state += node.path("draining").asBoolean() ? ", draining" : "";
+    state += node.hasNonNull("zone") ? ", in " + text(node.path("zone")) : "";
     if (node.path("voter").asBoolean()) {
       state += node.path("id").equals(status.path("leader")) ? ", leader" : ", voter";
     }

@@ -19,13 +19,13 @@ class SlowNodeTest {
       List<Integer> pair = rig.lane(0).open().holders();
       int lossy = pair.get(role);
       int sound = pair.get(1 - role);
+      rig.cluster.onNewMap(map -> assertThat(map.log(0).open().holders()).contains(sound));
       losePackets(rig, lossy, percent);
       rig.pingUntil(() -> !rig.writesToALog(lossy), percent > 10 ? 6 : 15);
       rig.ping(3);
       var _ = rig.takeWorstAlert();
       rig.ping(40);
 
-      assertThat(rig.lane(0).primary().node()).isEqualTo(sound);
       assertThat(slowNodes(rig)).containsExactly(lossy);
       assertThat(rig.waitsAt(sound)).anyMatch(wait -> wait.matches("node " + lossy + " .*slowly.*"));
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));

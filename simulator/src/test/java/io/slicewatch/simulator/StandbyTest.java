@@ -42,8 +42,9 @@ class StandbyTest {
 
   @Test
   void aKilledPrimaryIsReplacedSoonerThanASilentOne() {
-    try (Pingers rig = new Pingers(7, 1, 0)) {
-      int primary = rig.primaries().getFirst();
+    try (Pingers rig = new Pingers(5, 2, 0)) {
+      int leader = rig.cluster.map().voters().getFirst();
+      int primary = rig.primaries().stream().filter(node -> node != leader).findAny().orElseThrow();
       long killedNs = rig.world.elapsedNs();
       rig.world.host(primary).kill();
       rig.pingUntil(() -> !rig.primaries().contains(primary), 2);

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * bystanders.
  *
  * <p>A node that loses packets, or keeps stalling, looks to itself just as if its partner did. But
- * all of its links are late, and only one of its partner's. What counts is how often answers start
- * to be late, so one long pause, which is a failover's business, condemns nobody.
+ * all of its links are late, and only one of its partner's. A node takes the blame only if its
+ * answers are late again and again, so one long pause, which is a failover's business,
+ * condemns nobody.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
@@ -30,13 +31,19 @@ final class LinkTimer {
   /** The last 50 rounds count. */
   private static final long WINDOW = (1L << 50) - 1;
 
+  /** A process that has just started stalls as it loads classes, and will not stay slow. */
+  private static final long COLD_NS = Duration.ofSeconds(10).toNanos();
+
   private static final int LEAST_ROUNDS = 10;
   private static final int LAPSES_OF_A_SLOW_NODE = 4;
-  private static final int LAPSES_OF_A_POOR_LINK = 2;
+  private static final int LAPSES_OF_A_POOR_LINK = 3;
 
   private static final class Link {
-    /** A bit for each ping, the latest lowest, set if the next round came before its answer. */
-    long late;
+    /** A bit for each round, the latest lowest, set if its ping had no answer within it. */
+    long missed;
+
+    /** The same, set if late answers came. After one long pause they all come together. */
+    long lapsed;
 
     int rounds;
     boolean isAnswered = true;
@@ -50,18 +57,16 @@ final class LinkTimer {
       return doubtsFor == 0 && isDoubtedFor == 0;
     }
 
-    /** How many runs of late answers there were. */
     int lapses() {
-      return Long.bitCount(late & ~(late >>> 1));
+      return Long.bitCount(lapsed);
     }
 
     boolean isSound() {
-      return rounds >= LEAST_ROUNDS && Long.bitCount(late) <= 1;
+      return rounds >= LEAST_ROUNDS && Long.bitCount(missed | lapsed) <= 2;
     }
 
     boolean isSlow() {
-      return lapses() >= LAPSES_OF_A_SLOW_NODE
-          || (lapses() >= LAPSES_OF_A_POOR_LINK && Long.bitCount(late) >= LEAST_ROUNDS);
+      return lapses() >= LAPSES_OF_A_SLOW_NODE;
     }
   }
 
@@ -70,10 +75,14 @@ final class LinkTimer {
   private final Runnable onFinding;
   private final Map<Integer, Link> links = new TreeMap<>();
   private Context.@Nullable Timer timer;
+  private final long startNs;
   private long round;
+  private boolean hasFinding;
+  private long tickedNs;
 
   LinkTimer(Context context, Supplier<@Nullable ClusterMap> map, Runnable onFinding) {
     this.context = context;
+    this.startNs = context.monotonicNs();
     this.map = map;
     this.onFinding = onFinding;
   }
@@ -94,6 +103,7 @@ final class LinkTimer {
       return Optional.empty();
     }
     if (timer == null) {
+      tickedNs = context.monotonicNs();
       timer = context.every(ROUND_NS, this::tick);
     }
     return Optional.of(links.computeIfAbsent(node, _ -> new Link()));
@@ -101,8 +111,9 @@ final class LinkTimer {
 
   void answered(int node, long itsRound) {
     Link link = links.get(node);
-    if (link != null && itsRound == round) {
-      link.isAnswered = true;
+    if (link != null) {
+      link.isAnswered |= itsRound == round;
+      link.lapsed |= itsRound == round ? 0 : 1;
     }
   }
 
@@ -119,15 +130,19 @@ final class LinkTimer {
   boolean isSelfSlow() {
     long poor =
         links.values().stream().filter(link -> link.lapses() >= LAPSES_OF_A_POOR_LINK).count();
-    return poor >= 2 && 2 * poor > links.size();
+    return poor >= 2 && 2 * poor > links.size() && context.monotonicNs() - startNs > COLD_NS;
   }
 
   private void tick() {
-    boolean hadFinding = hasFinding();
     ClusterMap known = map.get();
     links.keySet().removeIf(node -> known == null || !known.isUp(node));
+    long nowNs = context.monotonicNs();
+    boolean hasStalled = nowNs - tickedNs > 3 * ROUND_NS;
+    tickedNs = nowNs;
     for (Link link : links.values()) {
-      link.late = (link.late << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
+      // A node that stood still was late to everyone, though its own pings may not show it.
+      link.lapsed = (link.lapsed | (hasStalled ? 1 : 0)) << 1 & WINDOW;
+      link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
       link.rounds++;
       link.isAnswered = false;
       link.doubtsFor = Math.max(0, link.doubtsFor - 1);
@@ -141,13 +156,11 @@ final class LinkTimer {
     round++;
     links.forEach(
         (node, link) -> context.send(Address.agent(node), new Ping(round, link.doubtsFor > 0)));
-    if (!hadFinding && hasFinding()) {
+    boolean hadFinding = hasFinding;
+    hasFinding = isSelfSlow() || !slowNodes().isEmpty();
+    if (hasFinding && !hadFinding) {
       onFinding.run();
     }
-  }
-
-  private boolean hasFinding() {
-    return isSelfSlow() || !slowNodes().isEmpty();
   }
 
   /** They are the members after this one, so that no node is everyone's bystander. */
@@ -165,6 +178,7 @@ final class LinkTimer {
 
   private void stop() {
     links.clear();
+    hasFinding = false;
     if (timer != null) {
       timer.cancel();
       timer = null;

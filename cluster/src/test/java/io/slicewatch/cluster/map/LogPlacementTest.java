@@ -43,6 +43,29 @@ class LogPlacementTest {
   }
 
   @Test
+  void aSealedSegmentIsCopiedAsSoonAsAHolderIsDownAndNoLongerOnceItIsBack() {
+    List<Member> members =
+        MEMBERS.stream().map(member -> member.withState(member.id() != 2, false)).toList();
+    LogChain asked = LogPlacement.tend(CHAIN, members, members);
+
+    assertThat(asked.segments().getFirst().joining()).hasSize(1);
+    assertThat(LogPlacement.tend(asked, MEMBERS, MEMBERS).segments()).isEqualTo(CHAIN.segments());
+  }
+
+  @Test
+  void twoCopiesShareAZoneOnlyWhileNoOtherIsUp() {
+    List<Member> zoned =
+        MEMBERS.stream().map(member -> member.withZone(member.id() < 4 ? "a" : "b")).toList();
+    List<Member> withoutB =
+        zoned.stream().map(member -> member.withState(member.id() < 4, false)).toList();
+
+    assertThat(new LogPlacement(zoned).canPair(0, 2)).isFalse();
+    assertThat(new LogPlacement(zoned).canPair(0, 4)).isTrue();
+    assertThat(new LogPlacement(withoutB).canPair(0, 2)).isTrue();
+    assertThat(new LogPlacement(withoutB).canPair(0, 1)).isFalse();
+  }
+
+  @Test
   void aSealIsRefusedAfterAnotherSealOrARelease() {
     LogChain chain = tend(CHAIN, 0, 2, 4);
     long epoch = chain.open().epoch();

@@ -15,6 +15,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.ClockLimits;
+import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
