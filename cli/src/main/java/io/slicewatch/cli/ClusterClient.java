@@ -402,7 +402,7 @@ final class ClusterClient {
       return () -> {};
     }
     InetSocketAddress address = Destination.resolve(Destination.parse(endpoint));
-    return path.equals(DestinationsCommand.ADD)
+    return path.equals(DestinationsCommand.ADD) || path.equals(BackupCommands.PATH)
         ? nodesUser.admitForSecrets(address)
         : nodesUser.admit(address);
   }

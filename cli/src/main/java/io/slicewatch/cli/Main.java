@@ -52,6 +52,8 @@ public final class Main {
           GapsCommand.class,
           DestinationsCommand.class,
           RetentionCommand.class,
+          BackupCommands.Save.class,
+          BackupCommands.Restore.class,
           RulesCommand.class);
 
   @Option(

@@ -180,6 +180,27 @@ final class MemberCommands {
   }
 
   @Command(
+      name = "give-up",
+      description = {
+        "Declare that some nodes are gone for good, with their disks.",
+        "The logs and shards that only they held start again on other nodes, and what is lost becomes a gap."
+      })
+  static final class GiveUp implements Runnable {
+    @Mixin ClusterOption cluster;
+
+    @Parameters(
+        paramLabel = "NODE",
+        arity = "1..*",
+        description = "The IDs of all those nodes. None may be running anywhere.")
+    List<Integer> nodes;
+
+    @Override
+    public void run() {
+      cluster.client().order("/v1/nodes/give-up", Map.of("nodes", nodes));
+    }
+  }
+
+  @Command(
       name = "override",
       description = {
         "Give up on the voters that are missing.",

@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
       MemberCommands.Drain.class,
       MemberCommands.CanStop.class,
       MemberCommands.Vouch.class,
+      MemberCommands.GiveUp.class,
       MemberCommands.OverrideVoters.class
     })
 final class NodeCommand implements Callable<Integer> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.sender.Sender;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How a sender keeps track of its cluster's nodes. */
@@ -34,6 +35,18 @@ class DirectoryTest {
     host.run(2100);
 
     assertThat(emitter.session().stalledNs()).isGreaterThan(2000 * VirtualHost.MS);
+  }
+
+  @Test
+  void nodesThatAreBusyWithHandshakesAreAskedLessAndLessOften() {
+    List<String> nodes = IntStream.range(0, 16).mapToObj(i -> "node-" + i + ":1").toList();
+    host.silent.addAll(nodes);
+    host.hostsAccept = true;
+    Holds.source().start(new Sender(host, nodes));
+
+    host.run(5000);
+
+    assertThat(host.directoryConnections).isEqualTo(4);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class VirtualHost implements Platform {
 
   long hopNs = 200_000;
   int laneConnections;
+  int directoryConnections;
 
   /** Whether even a silent node's host accepts connections, as a busy one's does. */
   boolean hostsAccept;
@@ -165,6 +167,7 @@ final class VirtualHost implements Platform {
     Link link = new Link(address, lane.new Peer(address, laneId), listener);
     links.add(link);
     laneConnections += laneId == 0 ? 1 : 0;
+    directoryConnections += laneId == Protocol.DIRECTORY ? 1 : 0;
     return link;
   }
 

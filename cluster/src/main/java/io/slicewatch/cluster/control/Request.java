@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,18 @@ public sealed interface Request extends Message {
       this(node, false);
     }
   }
+
+  /**
+   * Declares that some nodes are gone for good with their disks, and drains them. What only they
+   * held becomes a gap. Answered with {@link Reply.Done}.
+   */
+  record GiveUpDisks(List<Integer> nodes) implements Request {}
+
+  /**
+   * Gives a new cluster the settings of one that is lost, whose events are a past that no rule here
+   * has seen. Answered with {@link Reply.Done}.
+   */
+  record Succeed(Settings earlier) implements Request {}
 
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that

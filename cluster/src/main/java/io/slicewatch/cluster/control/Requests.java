@@ -5,6 +5,7 @@ import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
 import io.slicewatch.cluster.control.ControllerStatus.NodeLoad;
 import io.slicewatch.cluster.control.balance.LoadHistory;
+import io.slicewatch.cluster.control.balance.LostDisks;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.control.balance.Shuffler;
 import io.slicewatch.cluster.map.Change;
@@ -22,6 +23,7 @@ import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,8 @@ final class Requests {
       case Request.ChangeRules rules -> changeRules(map, rules);
       case Request.Drain drain -> drain(map, drain);
       case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
+      case Request.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
+      case Request.Succeed restore -> succeed(map, restore.earlier());
       case Request.SetValue set -> setValue(map, set);
       case Request.CatchUp _ -> new Reply.Done("the node is up to date");
       case Request.Shuffle shuffle -> shuffle(map, shuffle);
@@ -223,6 +227,49 @@ final class Requests {
         "whatever waited for a missing node now trusts the disk of node "
             + node
             + (vouch.restored() ? ", and what that lacks is a gap" : ""));
+  }
+
+  private Reply giveUp(ClusterMap before, List<Integer> nodes) {
+    ClusterMap map = before;
+    for (int node : nodes) {
+      Member member = before.member(node);
+      if (member == null && (node < 0 || node >= before.control().nextNode())) {
+        return noSuchNode(node);
+      } else if (member != null && member.up()) {
+        return refuse("nothing was given up: node " + node + " is running, or was a moment ago");
+      }
+      map = member == null ? map : map.with(member.withState(false, true));
+    }
+    Plan plan = new Plan(map, history.loads());
+    if (!LostDisks.giveUp(plan, nodes)) {
+      return refuse("nothing was given up: first join nodes, so that two can hold the copies");
+    }
+    draft.set(upkeep.accept(plan));
+    return new Reply.Done(
+        plan.notes().isEmpty()
+            ? "nothing is lost with " + Waits.nodes(nodes) + " alone, so this only drains"
+            : "what only " + Waits.nodes(nodes) + " held is given up, and becomes a gap");
+  }
+
+  /** With no lanes, a change of rules would be in force with no past. */
+  private Reply succeed(ClusterMap map, Settings earlier) {
+    Settings own = map.settings();
+    String source = HexFormat.of().toHexDigits(earlier.clusterId());
+    if (source.equals(own.values().get(Settings.RESTORED_FROM))) {
+      return new Reply.Done("the settings have been restored already");
+    } else if (own.clusterId() == earlier.clusterId() || map.changes().stream().anyMatch(change -> !change.ruleFiles().isEmpty())) {
+      return refuse("nothing was restored: a backup goes into a new cluster, which has had no rules");
+    } else if (map.logs().isEmpty()) {
+      return refuse("nothing was restored: the cluster needs a second node first");
+    }
+    Map<String, String> values = new TreeMap<>(earlier.values());
+    values.putAll(own.values());
+    values.put(Settings.RESTORED_FROM, source);
+    draft.set(
+        map.with(
+            new Settings(own.clusterId(), earlier.sourceWaitNs(), earlier.verdictRetentionNs(), Map.of())
+                .withValues(values)));
+    return new Reply.Done("the settings are restored");
   }
 
   private Reply setValue(ClusterMap map, Request.SetValue set) {

@@ -87,20 +87,39 @@ final class Waits {
                     .anyMatch(hosts -> hosts.size() > 1 && placement.pairAmong(hosts).isEmpty()))
             .count();
     if (together > 0) {
-      waits.add(
-          new Wait(
-              List.of(), together + " shards have both twins on one machine, or in one zone", ""));
+      boolean hasZones = map.members().stream().anyMatch(member -> !member.zone().isEmpty());
+      String where = hasZones ? "in one zone" : "on one machine";
+      waits.add(new Wait(List.of(), together + " shards have both twins " + where, ""));
     }
     long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
     if (thin > 0) {
       waits.add(new Wait(List.of(), thin + " logs have a part with fewer than two copies", ""));
     }
+    addLogsWithoutACopy(map, waits);
     if (!lanesAwaited.isEmpty()) {
       List<Integer> primaries =
           lanesAwaited.stream().map(lane -> map.log(lane).primary().node()).distinct().toList();
       waits.add(new Wait(primaries, "a change waits for the lanes on " + nodes(primaries), ""));
     }
     return waits;
+  }
+
+  private static void addLogsWithoutACopy(ClusterMap map, List<Wait> waits) {
+    List<Integer> holders =
+        map.logs().stream()
+            .map(log -> log.open().holders())
+            .filter(pair -> pair.size() == 2 && pair.stream().noneMatch(map::isUp))
+            .flatMap(List::stream)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!holders.isEmpty()) {
+      String reason =
+          "some logs have no copy left but on %s. Give those up only if their disks are gone for good"
+              .formatted(nodes(holders));
+      String ids = holders.stream().map(String::valueOf).collect(Collectors.joining(" "));
+      waits.add(new Wait(holders, reason, "slicewatch node give-up " + ids));
+    }
   }
 
   static Wait ofParted(int node) {

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
@@ -89,6 +90,10 @@ final class ChangeMarks {
     long beforeNs = change.effectiveNs() - 1;
     Map<String, Long> used = new TreeMap<>(committed.firstUseNs());
     used.values().removeIf(firstNs -> firstNs > beforeNs);
+    if (map.settings().values().containsKey(Settings.RESTORED_FROM)) {
+      // The cluster before this one may have accepted events of any type.
+      used.put(PastTypes.ANY, 0L);
+    }
     boolean unsettled = frontier.commonNs() < beforeNs;
     for (Source source : committed.sources()) {
       for (String type : source.ended() ? List.<String>of() : source.awaitedTypes()) {

@@ -47,6 +47,8 @@ final class Auditor {
     /** Whether this is the first look at a segment that an earlier process held. */
     boolean isInherited;
 
+    boolean isJoining;
+
     /** If an operator has called this disk restored: the nodes that were missing then. */
     @Nullable List<Integer> givenUp;
   }
@@ -104,6 +106,12 @@ final class Auditor {
           Range range = add(segment.epoch(), 0, Long.MAX_VALUE);
           range.inDoubt = true;
           range.isInherited = segment.holders().contains(site.node());
+          range.isJoining = !range.isInherited;
+        }
+        Range begun = ranges.get(segment.epoch());
+        if (begun != null && begun.isJoining && segment.holders().contains(site.node())) {
+          // Only giving up the other holders' disks makes one of a node that is still copying.
+          begun.isInherited = true;
         }
       }
     }

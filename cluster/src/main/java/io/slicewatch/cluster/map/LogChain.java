@@ -43,6 +43,11 @@ public record LogChain(
     return segments.getLast();
   }
 
+  /** What operators call it. */
+  public String name() {
+    return id == VERDICTS ? "the verdict log" : "lane " + id;
+  }
+
   /** Where the log's owner takes messages. */
   public Address primary() {
     return Address.log(open().holders().getFirst(), id);
@@ -108,6 +113,24 @@ public record LogChain(
         !open().holders().contains(wantedPrimary)
             && next.holders().equals(List.of(primary().node(), wantedPrimary));
     return with(trimOffset, longer, isHalfway ? candidates : inFront(next.holders()), null);
+  }
+
+  /**
+   * Makes the node that a word names a holder of each segment that only the missing nodes held, as
+   * though it had lost its files. An open one gets a new epoch, which those nodes never served.
+   */
+  public LogChain givenUpTo(Voucher word) {
+    List<Segment> all = new ArrayList<>();
+    for (Segment segment : segments) {
+      if (segment.epoch() == Segment.FOUNDING || !word.missing().containsAll(segment.holders())) {
+        all.add(segment);
+      } else {
+        long epoch = segment.equals(open()) ? Segment.epochAfter(segment.epoch(), 0) : segment.epoch();
+        List<Integer> holders = List.of(word.node(), segment.holders().getLast());
+        all.add(new Segment(epoch, segment.firstOffset(), holders, List.of(), segment.loss()));
+      }
+    }
+    return all.equals(segments) ? this : with(trimOffset, all, candidates, word);
   }
 
   private List<Integer> inFront(List<Integer> pair) {

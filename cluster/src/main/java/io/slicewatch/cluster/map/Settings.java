@@ -16,6 +16,9 @@ import java.util.TreeMap;
 public record Settings(
     long clusterId, long sourceWaitNs, long verdictRetentionNs, Map<String, String> values) {
 
+  /** Among the values: the ID of the cluster from whose backup this one was restored. */
+  public static final String RESTORED_FROM = "restored-from";
+
   public static Settings defaults(long clusterId) {
     return new Settings(
         clusterId, Duration.ofSeconds(30).toNanos(), Duration.ofDays(30).toNanos(), Map.of());

@@ -45,6 +45,7 @@ final class NodeRoutes {
             "/v1/nodes/can-stop",
             call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
         Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
+        Route.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
         Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
 
@@ -91,12 +92,22 @@ final class NodeRoutes {
     return carryOut(new Request.OverrideVoters(Call.required(gone.nodes(), "nodes")));
   }
 
+  private Answer giveUp(Gone gone) {
+    refuseBesideOtherRelease();
+    List<Integer> nodes = Call.required(gone.nodes(), "nodes");
+    nodes.forEach(node -> Call.required(node, "nodes"));
+    if (nodes.isEmpty()) {
+      throw HttpFailure.badRequest("name the nodes whose disks are gone");
+    }
+    return carryOut(new Request.GiveUpDisks(nodes));
+  }
+
   private Answer vouch(Vouch vouch) {
     refuseBesideOtherRelease();
     return carryOut(new Request.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
   }
 
-  /** Both would take running nodes for lost. */
+  /** These would take running nodes for lost. */
   private void refuseBesideOtherRelease() {
     if (cluster.hearsOtherRelease()) {
       throw HttpFailure.badRequest("nothing was changed: " + Waits.OTHER_RELEASE);

@@ -58,12 +58,11 @@ record StopCheck(boolean safe, List<String> reasons) {
   }
 
   private static void addLog(List<String> reasons, Survey survey, LogChain log, int node) {
-    String name = log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
     LaneStatus lane = survey.lanes().get(log.id());
     if (!log.candidates().stream().limit(2).toList().equals(log.open().holders())) {
-      reasons.add(name + " is moving");
+      reasons.add(log.name() + " is moving");
     } else if (log.primary().node() == node && lane != null && !lane.isReadyToHandOver()) {
-      reasons.add("the sources of " + name + " are still connecting to its backup");
+      reasons.add("the sources of " + log.name() + " are still connecting to its backup");
     }
   }
 }

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,17 @@ public record Destination(
     return allIn(settings).stream()
         .filter(destination -> destination.topic == Topic.TROUBLES)
         .collect(Collectors.toMap(one -> key(one.name), Answer.JSON::writeValueAsString));
+  }
+
+  /** The same settings for a cluster whose verdict log is new, so that cursors start again. */
+  public static Settings withCursorsReset(Settings settings) {
+    Map<String, String> values = new TreeMap<>(settings.values());
+    for (Destination one : allIn(settings)) {
+      Destination reset =
+          new Destination(one.name, one.kind, one.topic, one.urls, one.owners, one.severities, one.secret, one.authorization, 0, one.violationsOnly, one.revision);
+      values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
+    }
+    return settings.withValues(values);
   }
 
   static Destination parse(String stored) {

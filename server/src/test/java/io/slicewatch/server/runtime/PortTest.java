@@ -242,6 +242,33 @@ class PortTest {
   }
 
   @Test
+  void standbyConnectionsTakeOnlySpareRoomAndGiveItUpToSources() throws IOException {
+    int standby = Protocol.standbyFor(LANE + 1);
+    node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(standby, parking()));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < TestNode.OPEN_FILES; i++) {
+                  sockets.add(openLane(standby));
+                }
+              })
+          .isInstanceOf(IOException.class);
+      int room = sockets.size();
+      for (int i = 0; i < room; i++) {
+        sockets.add(openLane(LANE));
+      }
+
+      assertThat(room).isGreaterThan(TestNode.OPEN_FILES / 2);
+      assertThat(node.port.turnsSourcesAway()).isFalse();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void httpRefusesOtherSitesAndLargeBodies() throws IOException {
     String own = "Host: " + node.endpoint() + "\r\n";
 
@@ -331,6 +358,24 @@ class PortTest {
   private static byte[] readFrame(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return in.readNBytes(in.readInt());
+  }
+
+  private ClientListener parking() {
+    List<ClientListener.Client> parked = new ArrayList<>();
+    return new ClientListener() {
+      @Override
+      public Connection accept(Client client) {
+        parked.add(client);
+        return echoing("standby").accept(client);
+      }
+
+      @Override
+      public void makeRoom() {
+        if (!parked.isEmpty()) {
+          parked.removeLast().close();
+        }
+      }
+    };
   }
 
   private ClientListener echoing(String name) {

@@ -199,6 +199,14 @@ public final class Plan {
     touched.add(positions);
   }
 
+  void put(ShardCopy copy) {
+    map = map.with(copy);
+  }
+
+  void put(LogChain log) {
+    map = map.with(log);
+  }
+
   void remove(ShardCopy copy) {
     map = map.withoutShard(copy.id());
   }
@@ -209,8 +217,7 @@ public final class Plan {
   }
 
   void moveLog(LogChain log, int primary, int backup, String why) {
-    String name = log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
-    note("move %s to nodes %d and %d%s".formatted(name, primary, backup, why));
+    note("move %s to nodes %d and %d%s".formatted(log.name(), primary, backup, why));
     Weight asPrimary = cost.ofPrimary(log.id());
     Weight asBackup = Weight.ofBackup(loads.ofLog(log.id()));
     cost.add(log.candidates().get(0), asPrimary.times(-1));

@@ -1,0 +1,93 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Stopping a node, and going on from a backup, on clusters of node processes. */
+class StopAndRestoreTest {
+  private static final String RULES =
+      """
+      event pay(order: key) event ship(order: key) event alarm(order: key)
+      rule paid_first per order { expect ship only after pay within 1h }
+      rule quiet per order { state start { on alarm fail "alarm" } }
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void aNodeThatIsToldToStopHandsItsLogsOverAndThenNoOtherCanStop() throws IOException {
+    try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3))) {
+      assertThat(run(scratch, "node", "can-stop", "2", "--wait").outIfOk()).contains("can be");
+      Process node = scratch.cluster().processes().get(2);
+      node.toHandle().destroy();
+      node.onExit().join();
+
+      assertThat(Files.readString(scratch.cluster().logOf(2))).contains("has handed over its logs");
+      Processes.Ended next = run(scratch, "node", "can-stop", "1");
+      assertThat(next.status()).isEqualTo(1);
+      assertThat(next.out()).contains("no two other nodes");
+      assertThat(described(scratch).get("/v1/nodes/can-stop?node=9").status()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aRestoredClusterHasTheRulesAndDestinationsAndDoubtsThePast() throws IOException {
+    String backup = folder.resolve("backup.json").toString();
+    Path rules = Files.writeString(folder.resolve("all.rules"), RULES);
+    try (WebhookInbox inbox = new WebhookInbox()) {
+      try (ScratchCluster old = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+        run(old, "rules", "apply", rules.toString()).outIfOk();
+        post(old, "pay", "paid-before");
+        post(old, "alarm", "moves-the-cursor");
+        eventually(() -> verdicts(old, "moves-the-cursor"), found -> !found.isEmpty());
+        run(old, "destinations", "add", "hook", "--webhook", inbox.url()).outIfOk();
+        run(old, "backup", backup).outIfOk();
+
+        assertThat(described(old).get("/v1/backup").status()).isEqualTo(200);
+        assertThat(run(old, "restore", backup).err()).contains("goes into a new cluster");
+        assertThat(run(old, "backup", rules.toString()).err()).contains("is not a backup");
+      }
+      assertThat(Files.getPosixFilePermissions(Path.of(backup)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+      try (ScratchCluster fresh = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+        run(fresh, "restore", backup).outIfOk();
+        post(fresh, "alarm", "rings");
+        post(fresh, "ship", "paid-before");
+
+        assertThat(eventually(() -> verdicts(fresh, "paid-before"), found -> !found.isEmpty()))
+            .allMatch(verdict -> verdict.path("suspect").asBoolean(false));
+        eventually(() -> inbox.got("rings"), got -> got);
+      }
+    }
+  }
+
+  private static void post(ScratchCluster scratch, String event, String order) {
+    String line = "{\"event\":\"%s\",\"order\":\"%s\"}".formatted(event, order);
+    assertThat(described(scratch).post("/v1/events", line).status()).isEqualTo(200);
+  }
+
+  private static List<JsonNode> verdicts(ScratchCluster scratch, String mentioning) {
+    return Processes.verdicts(new ClusterClient(scratch.cluster().endpoints(), null), mentioning);
+  }
+
+  private static Described described(ScratchCluster scratch) {
+    return new Described(scratch.cluster().endpoints().getFirst());
+  }
+
+  private static Processes.Ended run(ScratchCluster scratch, String... words) {
+    String cluster = "--cluster=" + scratch.cluster().endpoints().getFirst();
+    return Processes.slicewatch(
+        Stream.concat(Stream.of(words), Stream.of(cluster)).toArray(String[]::new));
+  }
+}

@@ -1,0 +1,108 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.delivery.Destination;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.server.security.Role;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Saves all that operators have told a running cluster, and tells it to a new one.
+ *
+ * <p>Instances are not saved. After a restore, any event may have happened since, so nearly all of
+ * them would be in doubt for as long as a rule that has just been added is.
+ */
+final class BackupRoutes {
+  /**
+   * A backup, as its file has it.
+   *
+   * @param values the settings' values, with the destinations' secrets
+   */
+  record Contents(
+      int slicewatchBackup,
+      @Nullable String cluster,
+      long sourceWaitNs,
+      long verdictRetentionNs,
+      @Nullable Map<String, String> ruleFiles,
+      @Nullable Map<String, String> values) {}
+
+  private static final int FORMAT = 1;
+  private static final int MAX_BYTES = 2 * RuleFile.MAX_BYTES + (16 << 20);
+
+  private final ClusterAccess cluster;
+
+  BackupRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/backup", Role.ADMIN, 0, _ -> backUp()),
+        new Route("PUT", "/v1/backup", Role.ADMIN, MAX_BYTES, call -> restore(call.json(Contents.class))));
+  }
+
+  private Answer backUp() {
+    cluster.control(new Request.CatchUp(), Reply.Done.class);
+    ClusterMap map = cluster.map();
+    Settings settings = map.settings();
+    return Answer.json(
+        new Contents(
+            FORMAT,
+            HexFormat.of().toHexDigits(settings.clusterId()),
+            settings.sourceWaitNs(),
+            settings.verdictRetentionNs(),
+            new TreeMap<>(map.inForce().ruleFiles()),
+            settings.values()));
+  }
+
+  /** It can be repeated, should it fail halfway. */
+  private Answer restore(Contents backup) {
+    Settings settings = settingsOf(backup);
+    Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
+    files.forEach((name, text) -> Call.required(text, name));
+    if (!files.isEmpty()) {
+      cluster.control(new Request.ApplyRules(files, false, true), Reply.Applied.class);
+    }
+    cluster.control(new Request.Succeed(settings), Reply.Done.class);
+    if (!files.isEmpty()) {
+      cluster.control(new Request.ApplyRules(files, false, false), Reply.Applied.class);
+    }
+    String message = "Restored the settings and %d rule files. All time until now is a gap.";
+    return Answer.json(Map.of("message", message.formatted(files.size())));
+  }
+
+  private static Settings settingsOf(Contents backup) {
+    if (backup.slicewatchBackup() != FORMAT) {
+      throw HttpFailure.badRequest(
+          backup.slicewatchBackup() > FORMAT
+              ? "this backup was made by a newer release"
+              : "this is not what 'slicewatch backup' wrote");
+    }
+    String id = Call.required(backup.cluster(), "cluster");
+    Map<String, String> values = Call.required(backup.values(), "values");
+    values.forEach((key, value) -> Call.required(value, key));
+    if (!id.matches("[0-9a-f]{16}") || backup.sourceWaitNs() <= 0 || backup.verdictRetentionNs() <= 0) {
+      throw HttpFailure.badRequest("the backup's settings are damaged");
+    }
+    try {
+      return Destination.withCursorsReset(
+          new Settings(
+              HexFormat.fromHexDigitsToLong(id), backup.sourceWaitNs(), backup.verdictRetentionNs(), values));
+    } catch (JacksonException damaged) {
+      throw HttpFailure.badRequest("the backup's destinations are damaged");
+    }
+  }
+}
