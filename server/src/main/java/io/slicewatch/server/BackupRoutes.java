@@ -51,7 +51,12 @@ final class BackupRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/backup", Role.ADMIN, 0, _ -> backUp()),
-        new Route("PUT", "/v1/backup", Role.ADMIN, MAX_BYTES, call -> restore(call.json(Contents.class))));
+        new Route(
+            "PUT",
+            "/v1/backup",
+            Role.ADMIN,
+            MAX_BYTES,
+            call -> restore(call.json(Contents.class))));
   }
 
   private Answer backUp() {
@@ -80,8 +85,8 @@ final class BackupRoutes {
     if (!files.isEmpty()) {
       cluster.control(new Request.ApplyRules(files, false, false), Reply.Applied.class);
     }
-    String message = "Restored the settings and %d rule files. All time until now is a gap.";
-    return Answer.json(Map.of("message", message.formatted(files.size())));
+    String restored = "Restored the settings and " + files.size() + " rule files.";
+    return Answer.json(Map.of("message", restored + " All time until now is a gap."));
   }
 
   private static Settings settingsOf(Contents backup) {
@@ -94,13 +99,18 @@ final class BackupRoutes {
     String id = Call.required(backup.cluster(), "cluster");
     Map<String, String> values = Call.required(backup.values(), "values");
     values.forEach((key, value) -> Call.required(value, key));
-    if (!id.matches("[0-9a-f]{16}") || backup.sourceWaitNs() <= 0 || backup.verdictRetentionNs() <= 0) {
+    if (!id.matches("[0-9a-f]{16}")
+        || backup.sourceWaitNs() <= 0
+        || backup.verdictRetentionNs() <= 0) {
       throw HttpFailure.badRequest("the backup's settings are damaged");
     }
     try {
       return Destination.withCursorsReset(
           new Settings(
-              HexFormat.fromHexDigitsToLong(id), backup.sourceWaitNs(), backup.verdictRetentionNs(), values));
+              HexFormat.fromHexDigitsToLong(id),
+              backup.sourceWaitNs(),
+              backup.verdictRetentionNs(),
+              values));
     } catch (JacksonException damaged) {
       throw HttpFailure.badRequest("the backup's destinations are damaged");
     }

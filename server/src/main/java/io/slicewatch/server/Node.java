@@ -99,7 +99,9 @@ public final class Node {
   /** A node's routes, less the console's. A test compares them with {@code openapi.json}. */
   public static List<Route> routes(ClusterAccess cluster) {
     return Stream.of(
-            Api.routes(cluster), new DestinationRoutes(cluster).routes(), new BackupRoutes(cluster).routes())
+            Api.routes(cluster),
+            new DestinationRoutes(cluster).routes(),
+            new BackupRoutes(cluster).routes())
         .flatMap(List::stream)
         .toList();
   }

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Both disks of a lane, of the verdict log or of a shard are destroyed, and an operator says so. */
+/**
+ * Both disks of a lane, of the verdict log or of a shard are destroyed, and an operator says so.
+ */
 class LostDisksTest extends ClusterScenario {
   private static final String RULES =
       """
@@ -80,7 +82,8 @@ class LostDisksTest extends ClusterScenario {
   @Test
   void statusNamesTheCommandAndARunningNodeIsNotGivenUp() {
     List<Integer> gone = holdersOf("lane");
-    assertThat(operator.await(new Request.GiveUpDisks(gone))).containsInstanceOf(Reply.Refused.class);
+    assertThat(operator.await(new Request.GiveUpDisks(gone)))
+        .containsInstanceOf(Reply.Refused.class);
     gone.forEach(node -> cluster.giveUp(world.host(node)));
     run(8_000);
 

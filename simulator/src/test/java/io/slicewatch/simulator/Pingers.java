@@ -95,7 +95,8 @@ final class Pingers implements AutoCloseable {
   }
 
   List<String> waitsAt(int node) {
-    return operator.await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
+    return operator
+        .await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
         .stream()
         .flatMap(status -> ((ControllerStatus) status).waits().stream())
         .map(ControllerStatus.Wait::reason)

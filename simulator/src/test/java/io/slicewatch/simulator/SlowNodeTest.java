@@ -27,7 +27,8 @@ class SlowNodeTest {
       rig.ping(40);
 
       assertThat(slowNodes(rig)).containsExactly(lossy);
-      assertThat(rig.waitsAt(sound)).anyMatch(wait -> wait.matches("node " + lossy + " .*slowly.*"));
+      assertThat(rig.waitsAt(sound))
+          .anyMatch(wait -> wait.matches("node " + lossy + " .*slowly.*"));
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));
 
       losePackets(rig, lossy, 0);

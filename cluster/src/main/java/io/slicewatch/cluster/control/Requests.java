@@ -257,8 +257,10 @@ final class Requests {
     String source = HexFormat.of().toHexDigits(earlier.clusterId());
     if (source.equals(own.values().get(Settings.RESTORED_FROM))) {
       return new Reply.Done("the settings have been restored already");
-    } else if (own.clusterId() == earlier.clusterId() || map.changes().stream().anyMatch(change -> !change.ruleFiles().isEmpty())) {
-      return refuse("nothing was restored: a backup goes into a new cluster, which has had no rules");
+    } else if (own.clusterId() == earlier.clusterId()
+        || map.changes().stream().anyMatch(change -> !change.ruleFiles().isEmpty())) {
+      return refuse(
+          "nothing was restored: a backup goes into a new cluster, which has had no rules");
     } else if (map.logs().isEmpty()) {
       return refuse("nothing was restored: the cluster needs a second node first");
     }
@@ -267,7 +269,8 @@ final class Requests {
     values.put(Settings.RESTORED_FROM, source);
     draft.set(
         map.with(
-            new Settings(own.clusterId(), earlier.sourceWaitNs(), earlier.verdictRetentionNs(), Map.of())
+            new Settings(
+                    own.clusterId(), earlier.sourceWaitNs(), earlier.verdictRetentionNs(), Map.of())
                 .withValues(values)));
     return new Reply.Done("the settings are restored");
   }

@@ -125,7 +125,8 @@ public record LogChain(
       if (segment.epoch() == Segment.FOUNDING || !word.missing().containsAll(segment.holders())) {
         all.add(segment);
       } else {
-        long epoch = segment.equals(open()) ? Segment.epochAfter(segment.epoch(), 0) : segment.epoch();
+        long epoch =
+            segment.equals(open()) ? Segment.epochAfter(segment.epoch(), 0) : segment.epoch();
         List<Integer> holders = List.of(word.node(), segment.holders().getLast());
         all.add(new Segment(epoch, segment.firstOffset(), holders, List.of(), segment.loss()));
       }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that loses packets, or keeps stalling, looks to itself just as if its partner did. But
  * all of its links are late, and only one of its partner's. A node takes the blame only if its
- * answers are late again and again, so one long pause, which is a failover's business,
- * condemns nobody.
+ * answers are late again and again, so one long pause, which is a failover's business, condemns
+ * nobody.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();

@@ -83,7 +83,18 @@ public record Destination(
     Map<String, String> values = new TreeMap<>(settings.values());
     for (Destination one : allIn(settings)) {
       Destination reset =
-          new Destination(one.name, one.kind, one.topic, one.urls, one.owners, one.severities, one.secret, one.authorization, 0, one.violationsOnly, one.revision);
+          new Destination(
+              one.name,
+              one.kind,
+              one.topic,
+              one.urls,
+              one.owners,
+              one.severities,
+              one.secret,
+              one.authorization,
+              0,
+              one.violationsOnly,
+              one.revision);
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);

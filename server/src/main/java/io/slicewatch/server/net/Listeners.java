@@ -31,6 +31,11 @@ public final class Listeners {
     }
   }
 
+  /** Whether the lane that a standby connection names is served here. */
+  boolean hasPromoted(int standbyNumber) {
+    return byLane.containsKey(standbyNumber - Protocol.standbyFor(0));
+  }
+
   /** Has each lane close one of the standby connections that wait here. */
   void makeRoom() {
     byLane.forEach((lane, listening) -> {

@@ -3,8 +3,11 @@ package io.slicewatch.server.net;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 
 /**
  * Shares out the file descriptors that connections may use.
@@ -21,6 +24,7 @@ final class Seats {
 
   private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
+  private final Map<Integer, Integer> standbys = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
@@ -68,9 +72,17 @@ final class Seats {
     return taken.get() <= maxClients;
   }
 
-  /** Counts a connection as one to a lane until it closes, unless there are too many of those. */
-  boolean takeForLane(Channel channel) {
-    boolean room = sources.incrementAndGet() <= maxSources;
+  /**
+   * Counts a connection as one to a lane until it closes, unless there are too many of those.
+   *
+   * @param isPromoted whether the standby connections with a lane number have become that lane's
+   */
+  boolean takeForLane(Channel channel, IntPredicate isPromoted) {
+    int promoted =
+        standbys.entrySet().stream()
+            .mapToInt(lane -> isPromoted.test(lane.getKey()) ? lane.getValue() : 0)
+            .sum();
+    boolean room = sources.incrementAndGet() + promoted <= maxSources;
     if (room) {
       Sockets.when(channel.closeFuture(), _ -> sources.decrementAndGet());
     } else {
@@ -80,9 +92,16 @@ final class Seats {
     return room;
   }
 
-  /** The same for a standby connection, which may become one to a lane at any moment. */
-  boolean takeForStandby(Channel channel) {
-    return taken.get() <= maxWithStandbys && takeForLane(channel);
+  /** Counts a connection as a standby until it closes, if there is room to spare. */
+  boolean takeForStandby(Channel channel, int laneNumber) {
+    boolean room = taken.get() <= maxWithStandbys;
+    if (room) {
+      standbys.merge(laneNumber, 1, Integer::sum);
+      Sockets.when(
+          channel.closeFuture(),
+          _ -> standbys.computeIfPresent(laneNumber, (_, count) -> count == 1 ? null : count - 1));
+    }
+    return room;
   }
 
   boolean needsStandbysClosed() {

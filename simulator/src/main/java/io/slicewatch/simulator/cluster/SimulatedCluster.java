@@ -149,7 +149,9 @@ public final class SimulatedCluster {
   private void addMember(Host host) {
     String endpoint = host.endpoint();
     members.put(
-        host.id(), Member.of(host.id(), endpoint, machineOf(endpoint), 2, shape.memoryBytes()).withZone(zones == 0 ? "" : "zone-" + host.id() % zones));
+        host.id(),
+        Member.of(host.id(), endpoint, machineOf(endpoint), 2, shape.memoryBytes())
+            .withZone(zones == 0 ? "" : "zone-" + host.id() % zones));
   }
 
   private void startAgent(int node, NodeConfig.@Nullable Founding founding) {

@@ -248,7 +248,9 @@ public final class Network {
     long nowNs = world.elapsedNs();
     long delayNs = sendingNs + link.extraDelayNs + random.nextLong(minDelayNs, maxDelayNs + 1);
     for (long retryNs = RETRANSMIT_NS;
-        link.lossPercent > 0 && random.nextInt(100) < link.lossPercent && retryNs < LAST_RETRANSMIT_NS;
+        link.lossPercent > 0
+            && random.nextInt(100) < link.lossPercent
+            && retryNs < LAST_RETRANSMIT_NS;
         retryNs *= 2) {
       delayNs += retryNs;
     }

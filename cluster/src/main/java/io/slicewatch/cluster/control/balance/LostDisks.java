@@ -62,7 +62,8 @@ public final class LostDisks {
       long id = copy.id();
       if (gone.contains(copy.node())) {
         id = plan.map().control().nextCopy();
-        int home = Objects.requireNonNull(plan.cheapest(plan.weightOf(range), twin, _ -> true)).id();
+        int home =
+            Objects.requireNonNull(plan.cheapest(plan.weightOf(range), twin, _ -> true)).id();
         plan.remove(copy);
         plan.addCopy(range.positions(), plan.weightOf(range), home, twin, false);
         twin = home;
