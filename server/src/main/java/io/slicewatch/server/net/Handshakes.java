@@ -14,9 +14,10 @@ import java.util.SequencedMap;
 /**
  * The threads that run clients' TLS handshakes.
  *
- * <p>A failover brings thousands at once. If they took the cores from logs and links, nodes would
- * look dead to each other, and the next failover would bring thousands more. So they run at a low
- * priority, in order of arrival and a few at a time. Those under way finish before more begin, and
+ * <p>A failover may bring thousands at once, and every alert waits for the last. But if they took
+ * the cores from logs and links, nodes would look dead to each other, and the next failover would
+ * bring thousands more. So each thread works at most half of the time, on a few at a time and in
+ * order of arrival. Those under way finish before more begin, and
  * one whose client has given up meanwhile costs nothing. The port's limit on connections bounds the
  * queue.
  */
@@ -29,7 +30,7 @@ final class Handshakes {
 
   Handshakes(int cores) {
     for (int i = 0; i < Math.min(cores, MAX_LOOPS); i++) {
-      lines.add(new Line(new IoLoop(Threads.background("handshakes-" + i))));
+      lines.add(new Line(new IoLoop(Threads.named("handshakes-" + i))));
     }
   }
 
@@ -48,6 +49,8 @@ final class Handshakes {
     final IoLoop loop;
     private final SequencedMap<Channel, Runnable> waiting = new LinkedHashMap<>();
     private boolean due;
+    private long roundNs = System.nanoTime();
+    private long roundCpuNs;
 
     Line(IoLoop loop) {
       this.loop = loop;
@@ -57,7 +60,7 @@ final class Handshakes {
       waiting.put(channel, start);
       Sockets.when(channel.closeFuture(), _ -> forget(channel));
       channel.config().setAutoRead(true);
-      startMoreNextRound();
+      startMoreAfter(0);
     }
 
     /** A channel that has moved on to another loop has left the queue already. */
@@ -69,20 +72,29 @@ final class Handshakes {
 
     private void startMore() {
       due = false;
+      long nowNs = System.nanoTime();
+      long cpuNs = Threads.cpuNs();
+      long restNs = 2 * (cpuNs - roundCpuNs) - (nowNs - roundNs);
+      if (restNs > 0) {
+        startMoreAfter(restNs);
+        return;
+      }
+      roundNs = nowNs;
+      roundCpuNs = cpuNs;
       for (int i = 0; i < STARTS_PER_ROUND && !waiting.isEmpty(); i++) {
         Map.Entry<Channel, Runnable> next = requireNonNull(waiting.pollFirstEntry());
         if (next.getKey().isActive()) {
           next.getValue().run();
         }
       }
-      startMoreNextRound();
+      startMoreAfter(0);
     }
 
     /** A scheduled task, unlike a plain one, lets the loop visit its sockets first. */
-    private void startMoreNextRound() {
+    private void startMoreAfter(long delayNs) {
       if (!due && !waiting.isEmpty()) {
         due = true;
-        var _ = loop.schedule(this::startMore, 0, NANOSECONDS);
+        var _ = loop.schedule(this::startMore, delayNs, NANOSECONDS);
       }
     }
   }
