@@ -2,12 +2,15 @@ package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a program's rules over ordered events, for one range of positions. It does no I/O, reads no
@@ -31,6 +34,36 @@ public interface Engine extends Instances, AutoCloseable {
   /** Makes an empty engine, which holds no memory off the heap until it has a row. */
   static Engine create(Program program, PositionRange range, Sources sources, VerdictSink sink) {
     return new RowEngine(program, range, sources, sink, RowEngine.FAMILY_SIZE);
+  }
+
+  /**
+   * Gives the engine rings, in which a sieve may keep some of its instances. Call it once, before
+   * the first row or restore. All that reads the engine sees those instances too, but for {@link
+   * #scanDue}. Events and timers do not reach them here.
+   */
+  default RingStore useRings() {
+    return useSieve().rings();
+  }
+
+  default @Nullable RingStore rings() {
+    Sieve sieve = sieve();
+    return sieve == null ? null : sieve.rings();
+  }
+
+  /** Gives the engine {@linkplain #useRings rings}, and returns the sieve that an inbox uses. */
+  Sieve useSieve();
+
+  @Nullable Sieve sieve();
+
+  /** Whether a rule stays at its cut though it has work, so that another turn gets further. */
+  default boolean isBusy(int rule) {
+    Sieve sieve = sieve();
+    return races().isBusy(rule) || (sieve != null && sieve.isBusy(rule));
+  }
+
+  default boolean isBusy() {
+    Sieve sieve = sieve();
+    return races().isBusy() || (sieve != null && sieve.isBusy());
   }
 
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
