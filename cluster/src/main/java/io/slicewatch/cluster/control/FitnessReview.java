@@ -5,22 +5,24 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Member.Fitness;
+import io.slicewatch.cluster.map.Seat;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides which nodes are too slow for logs, or about to stop.
  *
  * <p>A node is slow when another finds it so and it finds most of its own links slow. If two find
- * only each other slow, the link between them is, and one gives way. Few nodes are called slow at a
- * time, so that a load which is too much for any node does not drive the logs from one to the next.
+ * only each other slow, the link between them is, and one gives way. At most a third of the nodes
+ * are called slow at a time, so that a load which is too much for any does not leave the logs on two.
  */
 final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
   private static final long FORGIVEN_AFTER_NS = Duration.ofSeconds(20).toNanos();
-  private static final int MEMBERS_A_SLOW_NODE = 10;
+  private static final int MEMBERS_A_SLOW_NODE = 3;
 
   private record Complaint(int by, long atNs) {}
 
@@ -57,9 +59,28 @@ final class FitnessReview {
       }
       if (found != member.fitness()) {
         map = map.with(member.withFitness(found));
+        map = found == Fitness.SLOW ? limitSlowNodes(map, member, nowNs) : map;
       }
     }
     return map;
+  }
+
+  /** A slow leader gives the first seat, and so the lead, to another once its logs have left. */
+  static ClusterMap giveWay(ClusterMap map, int leader) {
+    List<Seat> seats = map.control().seats();
+    if (!isSlow(map, leader) || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
+      return map;
+    }
+    return seats.stream()
+        .filter(seat -> map.isUp(seat.node()) && !isSlow(map, seat.node()))
+        .findFirst()
+        .map(heir -> map.withSeats(Stream.concat(Stream.of(heir), seats.stream()).distinct().toList()))
+        .orElse(map);
+  }
+
+  private static boolean isSlow(ClusterMap map, int node) {
+    Member member = map.member(node);
+    return member != null && member.fitness() == Fitness.SLOW;
   }
 
   private Fitness fitnessOf(Member member, ClusterMap map, long nowNs) {
@@ -71,17 +92,32 @@ final class FitnessReview {
     if (member.fitness() == Fitness.SLOW) {
       return complaint != null || nowNs - startNs < FORGIVEN_AFTER_NS ? Fitness.SLOW : Fitness.FIT;
     }
-    if (complaint == null || nowNs - complaint.atNs > FRESH_NS || !member.up()) {
+    if (complaint == null || !isComplainedOf(node, nowNs) || !member.up()) {
       return Fitness.FIT;
     }
     Complaint back = complaints.get(complaint.by);
     boolean isMutual =
         back != null
             && back.by == node
-            && node > complaint.by
-            && !admittedNs.containsKey(complaint.by);
-    long slow = map.members().stream().filter(m -> m.up() && m.fitness() == Fitness.SLOW).count();
-    boolean hasPlace = slow < Math.ceilDiv(map.members().size(), MEMBERS_A_SLOW_NODE);
-    return hasPlace && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
+            && node > complaint.by;
+    boolean isCredible = !admittedNs.containsKey(complaint.by);
+    return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
+  }
+
+  /** If too many are slow, forgives early one that has been well for some seconds. */
+  private ClusterMap limitSlowNodes(ClusterMap map, Member newest, long nowNs) {
+    List<Member> slow =
+        map.members().stream().filter(each -> each.up() && each.fitness() == Fitness.SLOW).toList();
+    if (slow.size() <= Math.max(1, map.members().size() / MEMBERS_A_SLOW_NODE)) {
+      return map;
+    }
+    Member spared =
+        slow.stream().filter(each -> !isComplainedOf(each.id(), nowNs)).findFirst().orElse(newest);
+    return map.with(spared.withFitness(Fitness.FIT));
+  }
+
+  private boolean isComplainedOf(int node, long nowNs) {
+    Complaint complaint = complaints.get(node);
+    return complaint != null && nowNs - complaint.atNs <= FRESH_NS;
   }
 }

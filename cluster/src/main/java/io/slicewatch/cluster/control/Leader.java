@@ -245,7 +245,7 @@ final class Leader {
       checkpoints.forgiveLaggards();
     }
     draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
-    draft.set(shunning.giveWay(draft.map()));
+    draft.set(FitnessReview.giveWay(shunning.giveWay(draft.map()), context.self().node()));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());
     }

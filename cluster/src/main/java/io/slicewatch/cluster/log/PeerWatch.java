@@ -29,7 +29,7 @@ final class PeerWatch {
   private static final long STUMBLE_NS = MILLISECONDS.toNanos(290);
 
   /** How long the agent's word holds, that this node's own links are slow. */
-  private static final int OWN_FAULT_TICKS = 50;
+  private static final int OWN_FAULT_TICKS = 3;
 
   private final LogSite site;
   private long silentTicks;
@@ -83,7 +83,7 @@ final class PeerWatch {
 
   void tick() {
     ownFaultTicks = Math.max(0, ownFaultTicks - 1);
-    if (troubledTicks == KNOCK_TICKS) {
+    if (troubledTicks >= KNOCK_TICKS) {
       reportStumble();
     }
     silentTicks++;

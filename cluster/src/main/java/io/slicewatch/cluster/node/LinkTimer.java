@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,11 @@ final class LinkTimer {
   /** A process that has just started stalls as it loads classes, and will not stay slow. */
   private static final long COLD_NS = Duration.ofSeconds(10).toNanos();
 
-  private static final int LEAST_ROUNDS = 10;
+  /** The last ten rounds. */
+  private static final long LATELY = (1L << 10) - 1;
+
+  private static final int LEAST_ROUNDS = 6;
   private static final int LAPSES_OF_A_SLOW_NODE = 4;
-  private static final int LAPSES_OF_A_POOR_LINK = 3;
 
   private static final class Link {
     /** A bit for each round, the latest lowest, set if its ping had no answer within it. */
@@ -66,7 +69,7 @@ final class LinkTimer {
     }
 
     boolean isSlow() {
-      return lapses() >= LAPSES_OF_A_SLOW_NODE;
+      return lapses() >= LAPSES_OF_A_SLOW_NODE || Long.bitCount(missed) >= LEAST_ROUNDS;
     }
   }
 
@@ -117,20 +120,34 @@ final class LinkTimer {
     }
   }
 
-  /** The nodes that keep answering late, while some other does not. */
+  /** The nodes that keep answering late, while at least half of the others do not. */
   List<Integer> slowNodes() {
-    boolean hasWitness = links.values().stream().anyMatch(Link::isSound);
-    return links.entrySet().stream()
-        .filter(each -> hasWitness && !each.getValue().isBystander() && each.getValue().isSlow())
-        .map(Map.Entry::getKey)
-        .toList();
+    long sound = links.values().stream().filter(Link::isSound).count();
+    return sound == 0 || 2 * sound < links.size() - 1
+        ? List.of()
+        : links.entrySet().stream()
+            .filter(each -> !each.getValue().isBystander() && each.getValue().isSlow())
+            .map(Map.Entry::getKey)
+            .toList();
   }
 
-  /** Whether most links, and at least two, keep being late. */
+  /** Whether most links, and at least two, are late, and that has happened again and again. */
   boolean isSelfSlow() {
-    long poor =
-        links.values().stream().filter(link -> link.lapses() >= LAPSES_OF_A_POOR_LINK).count();
-    return poor >= 2 && 2 * poor > links.size() && context.monotonicNs() - startNs > COLD_NS;
+    List<Link> poor =
+        links.values().stream().filter(link -> Long.bitCount(link.missed | link.lapsed) > 2).toList();
+    long lapsed = poor.stream().mapToLong(link -> link.lapsed).reduce(0, (all, one) -> all | one);
+    return poor.size() >= 2
+        && 2 * poor.size() > links.size()
+        && Long.bitCount(lapsed) >= LAPSES_OF_A_SLOW_NODE
+        && context.monotonicNs() - startNs > COLD_NS;
+  }
+
+  /** Whether no node but this one has lately answered every ping in time, of those that were asked. */
+  boolean hearsNobodyWellBut(int node) {
+    List<Link> others =
+        links.entrySet().stream().filter(each -> each.getKey() != node).map(Map.Entry::getValue).toList();
+    return !others.isEmpty()
+        && others.stream().allMatch(link -> ((link.missed | link.lapsed) & LATELY) != 0);
   }
 
   private void tick() {
@@ -152,7 +169,7 @@ final class LinkTimer {
       stop();
       return;
     }
-    addBystanders(known.members());
+    addBystanders(known);
     round++;
     links.forEach(
         (node, link) -> context.send(Address.agent(node), new Ping(round, link.doubtsFor > 0)));
@@ -163,17 +180,13 @@ final class LinkTimer {
     }
   }
 
-  /** They are the members after this one, so that no node is everyone's bystander. */
-  private void addBystanders(List<Member> members) {
-    int self = context.self().node();
+  /** Voters come first, since they are spread out, and most of them are up whenever it matters. */
+  private void addBystanders(ClusterMap known) {
     long missing = BYSTANDERS - links.values().stream().filter(Link::isBystander).count();
-    for (int i = 1; i <= members.size() && missing > 0; i++) {
-      Member member = members.get((self + i) % members.size());
-      if (member.id() != self && member.up() && !links.containsKey(member.id())) {
-        links.put(member.id(), new Link());
-        missing--;
-      }
-    }
+    Stream.concat(known.voters().stream(), known.members().stream().map(Member::id))
+        .filter(node -> node != context.self().node() && known.isUp(node) && !links.containsKey(node))
+        .limit(Math.max(0, missing))
+        .forEachOrdered(node -> links.put(node, new Link()));
   }
 
   private void stop() {

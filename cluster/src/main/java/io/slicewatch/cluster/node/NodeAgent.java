@@ -198,7 +198,7 @@ public final class NodeAgent implements Actor {
 
   private void takeStumble(Address log, int partner) {
     linkTimer.doubt(partner);
-    if (linkTimer.isSelfSlow()) {
+    if (linkTimer.hearsNobodyWellBut(partner)) {
       context.send(log, new ControlMessage.OwnLinksAreSlow());
     }
   }
