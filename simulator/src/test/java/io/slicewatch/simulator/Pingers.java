@@ -94,13 +94,13 @@ final class Pingers implements AutoCloseable {
     return cluster.map().logs().stream().anyMatch(log -> log.open().holders().contains(node));
   }
 
+  ControllerStatus statusAt(int node) {
+    return (ControllerStatus)
+        operator.await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3)).orElseThrow();
+  }
+
   List<String> waitsAt(int node) {
-    return operator
-        .await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
-        .stream()
-        .flatMap(status -> ((ControllerStatus) status).waits().stream())
-        .map(ControllerStatus.Wait::reason)
-        .toList();
+    return statusAt(node).waits().stream().map(ControllerStatus.Wait::reason).toList();
   }
 
   void assertEveryPingIsOneViolation() {

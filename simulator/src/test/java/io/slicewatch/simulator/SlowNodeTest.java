@@ -27,7 +27,7 @@ class SlowNodeTest {
       rig.ping(40);
 
       assertThat(slowNodes(rig)).containsExactly(lossy);
-      assertThat(rig.cluster.map().voters().getFirst()).as("the leader").isNotEqualTo(lossy);
+      assertThat(rig.statusAt(sound).leader()).isNotEqualTo(lossy);
       assertThat(rig.waitsAt(sound))
           .anyMatch(wait -> wait.matches("node " + lossy + " .*slowly.*"));
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));

@@ -64,8 +64,12 @@ final class LinkTimer {
       return Long.bitCount(lapsed);
     }
 
+    boolean isPromptLately() {
+      return ((missed | lapsed) & LATELY) == 0;
+    }
+
     boolean isSound() {
-      return rounds >= LEAST_ROUNDS && Long.bitCount(missed | lapsed) <= 2;
+      return rounds >= LEAST_ROUNDS && isPromptLately() && Long.bitCount(missed | lapsed) <= 2;
     }
 
     boolean isSlow() {
@@ -147,7 +151,7 @@ final class LinkTimer {
     List<Link> others =
         links.entrySet().stream().filter(each -> each.getKey() != node).map(Map.Entry::getValue).toList();
     return !others.isEmpty()
-        && others.stream().allMatch(link -> ((link.missed | link.lapsed) & LATELY) != 0);
+        && others.stream().noneMatch(Link::isPromptLately);
   }
 
   private void tick() {
