@@ -11,12 +11,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -171,8 +173,12 @@ public final class KafkaRelay {
     if (cause instanceof RetriableException) {
       return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
     } else if (cause instanceof KafkaException) {
-      String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
-      return new KafkaProblem("Kafka: " + cause.getMessage() + why, true);
+      String why =
+          Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+              .map(Throwable::getMessage)
+              .filter(Objects::nonNull)
+              .collect(Collectors.joining(": "));
+      return new KafkaProblem("Kafka: " + why, true);
     }
     return cause instanceof RuntimeException other ? other : thrown;
   }

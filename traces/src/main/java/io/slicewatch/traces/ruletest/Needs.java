@@ -5,21 +5,24 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.EventSchema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Which fields a test has to give: those that a rule under test binds or reads. */
+/**
+ * Which fields a test has to give: those that a rule under test binds or reads, unless optional.
+ */
 final class Needs {
   private Needs() {}
 
-  static Set<String> fields(List<Rule> rules, String event) {
+  static Set<String> fields(List<Rule> rules, EventSchema event) {
     Set<String> needed = new HashSet<>();
     for (Rule rule : rules) {
       for (State state : rule.states()) {
         for (Transition line : state.on()) {
           for (Trigger trigger : line.triggers()) {
-            if (trigger.event().equals(event)) {
+            if (trigger.event().equals(event.name())) {
               needed.addAll(trigger.fieldByParameter().values());
               line.forEachExpr(expr -> add(expr, needed));
             }
@@ -27,6 +30,7 @@ final class Needs {
         }
       }
     }
+    needed.removeIf(name -> event.isOptional(event.indexOf(name)));
     return needed;
   }
 
