@@ -51,7 +51,7 @@ record StopCheck(boolean safe, List<String> reasons) {
       }
     }
     partners.remove(node);
-    Waits.of(survey, List.of()).stream()
+    Waits.of(survey, List.of(), List.of()).stream()
         .filter(wait -> !Collections.disjoint(wait.nodes(), partners) || survey.hearsOtherRelease())
         .forEach(wait -> reasons.add(wait.reason()));
     return new StopCheck(reasons.isEmpty(), reasons.stream().distinct().toList());
