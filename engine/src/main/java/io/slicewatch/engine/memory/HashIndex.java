@@ -117,8 +117,21 @@ public final class HashIndex {
 
   /** Removes the entry that {@link #find} has just found. */
   public void removeAt(long slot, int hash) {
+    removeInPlace(slot, hash);
+    if (size < minQuietSize) {
+      resizeInStep();
+    }
+  }
+
+  /** Removes an entry, and leaves every other in its slot until {@link #resizeAfter}. */
+  public void removeInPlace(long slot, int hash) {
     Buckets.remove(slot, hash);
-    if (--size < minQuietSize) {
+    size--;
+  }
+
+  /** Does the resizing that so many such removals have left undone. */
+  public void resizeAfter(int removals) {
+    for (int left = removals; left > 0 && size < minQuietSize; left--) {
       resizeInStep();
     }
   }

@@ -53,6 +53,21 @@ public final class RowImage {
         : Timer.fixedDeadlineNs(words[2 * part.entered()], part.durationNs());
   }
 
+  /** No part is due before the time that this returns. */
+  public long firstDeadlineNs() {
+    long[] shortestNs = shape.shortestNs;
+    if (shortestNs.length == 0) {
+      return Timer.NEVER;
+    }
+    // Nearly all rows have one or two stamps, and a loop would take twice as long for those.
+    int last = shortestNs.length - 1;
+    long firstNs = Math.min(words[0] + shortestNs[0], words[2 * last] + shortestNs[last]);
+    for (int stamp = 1; stamp < last; stamp++) {
+      firstNs = Math.min(firstNs, words[2 * stamp] + shortestNs[stamp]);
+    }
+    return firstNs;
+  }
+
   /** Gives a frame a part's variables. */
   public void loadVariables(ShapePart part, Frame into) {
     Variables variables = shape.family.rule(part.member()).variables();

@@ -134,10 +134,7 @@ public final class RingStore {
     for (long slot = index.find(sought); slot != 0; slot = index.findNext(sought, slot)) {
       int ref = Buckets.value(slot);
       RingPage page = pages.of(ref);
-      RowRing ring = page.ring;
-      if (ring.familyId == family.id
-          && length <= ring.keyBytes
-          && Memory.matches(page.address(RingPages.numberOf(ref)) + ring.keyAt, key, at, length)) {
+      if (page.ring.hasKey(page.address(RingPages.numberOf(ref)), family, key, at, length)) {
         foundRef = ref;
         foundSlot = slot;
         return Integer.toUnsignedLong(ref);
@@ -168,10 +165,7 @@ public final class RingStore {
       overwrite(page, page.address(number), row.words, weight);
       return place;
     }
-    page.end(number, weight);
-    if (page.rows == 0) {
-      tidier.emptied(page);
-    }
+    end(page, number, weight);
     int ref =
         row.shape.members == 0
             ? 0
@@ -188,7 +182,19 @@ public final class RingStore {
     return Integer.toUnsignedLong(ref);
   }
 
-  private void overwrite(RingPage page, long row, long[] words, long weight) {
+  void end(RingPage page, int number, long weight) {
+    page.end(number, weight);
+    if (page.rows == 0) {
+      tidier.emptied(page);
+    }
+  }
+
+  /** Call this after changing the index in any other way than through this class. */
+  void forgetFound() {
+    foundRef = 0;
+  }
+
+  void overwrite(RingPage page, long row, long[] words, long weight) {
     page.removeTerms(row, weight);
     pages.write(page, row, words);
     page.addTerms(row, words, weight);
@@ -206,7 +212,7 @@ public final class RingStore {
   }
 
   /** Returns the page for a new row. */
-  private RingPage lastPage(RowImage row, int keyLength) {
+  RingPage lastPage(RowImage row, int keyLength) {
     RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.needsWidth(row));
     RingPage last = ring.last;
     return last == null || last.isFull() ? pages.add(ring, null) : last;

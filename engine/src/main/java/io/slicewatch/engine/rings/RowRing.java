@@ -3,6 +3,7 @@ package io.slicewatch.engine.rings;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
+import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,13 @@ final class RowRing {
     Memory.putLong(originAt - (distanceBits >>> 3), words[2 * stamp] - words[0]);
     Memory.putInt(originAt, origin);
     return 1 << RowImage.grade(origin);
+  }
+
+  /** Whether a row is a family's, for some keys. */
+  boolean hasKey(long row, RuleFamily family, byte[] key, int at, int length) {
+    return familyId == family.id
+        && length <= keyBytes
+        && Memory.matches(row + keyAt, key, at, length);
   }
 
   /** Whether a row's timers count from the times that some words have. */

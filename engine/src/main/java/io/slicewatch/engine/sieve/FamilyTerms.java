@@ -186,6 +186,27 @@ final class FamilyTerms {
     return found;
   }
 
+  /** Marks at least the first so many heads for which {@link #heldByEngine} gives any member. */
+  void markHeld(
+      long some, MatchWindow window, int[] heads, long[] hashes, int count, boolean[] marks) {
+    for (long rest = some & held; rest != 0; rest &= rest - 1) {
+      Member member = member(Long.numberOfTrailingZeros(rest));
+      for (int i = 0; member.hasEngineRows && i < count; i++) {
+        marks[i] |= rings.engineMayHaveRow(member.rule, (int) hashes[i]);
+      }
+      for (int i = 0; (member.raced != null || member.doubted != null) && i < count; i++) {
+        marks[i] |= keeps(member, window.batch(heads[i]), window.match(heads[i]));
+      }
+    }
+  }
+
+  /** Marks those of the first so many heads that {@link #hasBusyParent}. */
+  void markBusyParents(MatchWindow window, int[] heads, int count, boolean[] marks) {
+    for (int i = 0; busyBits != 0 && i < count; i++) {
+      marks[i] |= hasBusyParent(window.batch(heads[i]), window.match(heads[i]));
+    }
+  }
+
   /** Whether the engine keeps more than a row about a match's binding. */
   boolean keeps(int member, BatchMatches batch, int match) {
     return keeps(member(member), batch, match);

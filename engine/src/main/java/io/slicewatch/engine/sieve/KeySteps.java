@@ -5,7 +5,6 @@ import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
-import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.engine.rings.RingStore;
 import java.util.BitSet;
@@ -58,7 +57,7 @@ final class KeySteps {
   }
 
   /** An event that is not due matters to its row only if it can race with a deadline that is. */
-  boolean needsRow(int position) {
+  private boolean needsRow(int position) {
     long timeNs = window.timesNs[position];
     return timeNs > times.cutNs()
         && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
@@ -72,41 +71,8 @@ final class KeySteps {
 
   /** Takes a key that has one event. */
   void takeAlone(int head) {
-    int entrance = window.entrances[head];
-    FamilyTerms terms = pass.families[entrance];
-    long members = pass.applying[entrance];
-    long timeNs = window.timesNs[head];
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    if (!times.isDue(timeNs)
-        || (window.summaries[head] & MatchWindow.UNUSUAL) != 0
-        || terms.hasBusyParent(batch, match)) {
-      takeUnusual(head, terms, members);
-      return;
-    }
-    // The rest is conclude(), for the commonest case, and gives up before it has changed anything.
-    long hash = window.hashes[head];
-    byte[] key = batch.keyBytes(match);
-    int at = batch.keyAt(match);
-    int length = batch.keyLength(match);
-    long found = rings.find(hash, terms.family, key, at, length);
-    place = found;
-    read(terms);
-    long absent = members & ~row.shape.members;
-    long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
-    undoLog.offer(head, row);
-    if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
-        || firstDeadlineNs() <= byNs
-        || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
-        || firstDeadlineNs() <= byNs) {
-      takeUnusual(head, terms, members);
-    } else if (found != RingStore.NONE || row.shape.members != 0) {
-      undoLog.keep();
-      rings.put(hash, found, key, at, length, row);
-    }
-  }
-
-  private void takeUnusual(int head, FamilyTerms terms, long members) {
+    FamilyTerms terms = pass.families[window.entrances[head]];
+    long members = pass.applying[window.entrances[head]];
     BatchMatches batch = window.batch(head);
     int match = window.match(head);
     long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
@@ -241,23 +207,13 @@ final class KeySteps {
       return;
     }
     rings.read(place, row);
-    if ((row.shape.members & terms.removed) != 0 || firstDeadlineNs() <= terms.latestCutNs) {
+    if ((row.shape.members & terms.removed) != 0 || row.firstDeadlineNs() <= terms.latestCutNs) {
       long expired = 0;
       for (ShapePart part : row.shape.parts) {
         expired |= row.deadlineNs(part) <= terms.cutNs(part.member()) ? 1L << part.member() : 0;
       }
       moves.drop(row, expired);
     }
-  }
-
-  /** No part of the row is due before the time that this returns. */
-  private long firstDeadlineNs() {
-    RowShape shape = row.shape;
-    long firstNs = Long.MAX_VALUE;
-    for (int stamp = 0; stamp < shape.stamps; stamp++) {
-      firstNs = Math.min(firstNs, row.words[2 * stamp] + shape.shortestNs[stamp]);
-    }
-    return firstNs;
   }
 
   /** Steps the row for some members and returns 0, or returns members for which it cannot. */
@@ -312,7 +268,7 @@ final class KeySteps {
    */
   private long passDeadlines(
       FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
-    return (row.shape.timed & members) == 0 || firstDeadlineNs() > byNs
+    return (row.shape.timed & members) == 0 || row.firstDeadlineNs() > byNs
         ? 0
         : passDue(terms, members, previousNs, nextNs, byNs);
   }

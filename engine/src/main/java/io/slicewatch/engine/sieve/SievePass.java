@@ -146,6 +146,7 @@ final class SievePass {
     families.forEach(FamilyTerms::refresh);
     families.forEach(FamilyTerms::readCuts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
+    new LoneKeys(sieve, terms, times, steps).takeAll();
     new KeyScan(rings, window, steps).run();
     for (int i = 0; i < parents.size(); i++) {
       int entrance = window.entrances[parents.get(i)];

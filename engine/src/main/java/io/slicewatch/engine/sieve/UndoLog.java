@@ -10,6 +10,10 @@ final class UndoLog {
   /** For each row its shape's ID above its key's head, and then its words. */
   private long[] images = new long[256];
 
+  /** For each row that was not copied, its place above its key's head. */
+  private long[] ended = new long[256];
+
+  private int endedCount;
   private int used;
   private int offered;
 
@@ -30,30 +34,50 @@ final class UndoLog {
     used = offered;
   }
 
+  /** Notes a key that had no row, or one that now ends and so keeps its contents until a tidy. */
+  void addEnded(int head, long place) {
+    if (endedCount == ended.length) {
+      ended = Arrays.copyOf(ended, 2 * endedCount);
+    }
+    ended[endedCount++] = place << Integer.SIZE | head;
+  }
+
   /** Puts every row back. */
   void undo(RingStore rings, MatchWindow window) {
     RowImage row = new RowImage();
     for (int at = 0, words; at < used; at += 1 + words) {
-      int head = (int) images[at];
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
       System.arraycopy(images, at + 1, row.words, 0, words);
-      BatchMatches batch = window.batch(head);
-      int match = window.match(head);
-      long hash = window.hashes[head];
-      byte[] key = batch.keyBytes(match);
-      int length = batch.keyLength(match);
-      long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
-      rings.put(hash, place, key, batch.keyAt(match), length, row);
+      put(rings, window, (int) images[at], row);
+    }
+    for (int i = 0; i < endedCount; i++) {
+      int head = (int) ended[i];
+      row.shape = rings.families().entrance(window.entrances[head]).family.empty;
+      if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
+        rings.read(ended[i] >>> Integer.SIZE, row);
+      }
+      put(rings, window, head, row);
     }
     clear();
   }
 
+  private static void put(RingStore rings, MatchWindow window, int head, RowImage row) {
+    BatchMatches batch = window.batch(head);
+    int match = window.match(head);
+    long hash = window.hashes[head];
+    byte[] key = batch.keyBytes(match);
+    int length = batch.keyLength(match);
+    long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
+    rings.put(hash, place, key, batch.keyAt(match), length, row);
+  }
+
   long bytes() {
-    return (long) Long.BYTES * images.length;
+    return (long) Long.BYTES * (images.length + ended.length);
   }
 
   void clear() {
     used = 0;
+    endedCount = 0;
   }
 }
