@@ -100,7 +100,8 @@ public final class RowRun {
     RingPage page = store.pages.of(ref);
     refs[i] = ref;
     pages[i] = page;
-    return rows[i] = page.address(RingPages.numberOf(ref));
+    rows[i] = page.address(RingPages.numberOf(ref));
+    return rows[i];
   }
 
   @SuppressWarnings("NullAway")

@@ -3,8 +3,8 @@ package io.slicewatch.engine.sieve;
 import io.slicewatch.engine.rings.RingStore;
 
 /**
- * Goes through the keys that have several events, in the order in which their events lie in memory, and brings all
- * that a few hundred of them need into the cache before {@link KeySteps} takes them.
+ * Goes through the keys that have several events, in the order in which their events lie in memory,
+ * and brings all that a few hundred of them need into the cache before {@link KeySteps} takes them.
  *
  * <p>A window is far larger than the processor's own cache, and a miss that is not overlapped with
  * others costs as much as a whole step.
