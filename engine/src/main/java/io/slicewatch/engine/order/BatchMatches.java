@@ -6,6 +6,7 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.BigEndian;
 import java.util.Arrays;
 
 /**
@@ -172,6 +173,22 @@ public final class BatchMatches {
 
   public int keyLength(int match) {
     return (int) details[match * WORDS + KEYS] >>> KEY_LENGTH_SHIFT;
+  }
+
+  /** Tells whether a match has some keys, which 8 more bytes follow. */
+  public boolean hasKey(int match, byte[] key, int at, int length) {
+    byte[] own = keyBytes(match);
+    int from = keyAt(match);
+    if (keyLength(match) != length) {
+      return false;
+    }
+    long difference = 0;
+    int done = 0;
+    for (; length - done > Long.BYTES; done += Long.BYTES) {
+      difference |= BigEndian.getLong(own, from + done) ^ BigEndian.getLong(key, at + done);
+    }
+    long last = BigEndian.getLong(own, from + done) ^ BigEndian.getLong(key, at + done);
+    return (difference | last >>> (Byte.SIZE * (Long.BYTES - (length - done)))) == 0;
   }
 
   /** Appends a view of a match's whole event to a block. */

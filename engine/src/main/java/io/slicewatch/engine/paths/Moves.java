@@ -36,6 +36,8 @@ public final class Moves {
       int changed,
       long variables) {}
 
+  public final Sums sums = new Sums();
+
   private final Frame frame = new Frame();
 
   /**

@@ -53,6 +53,15 @@ public final class RowImage {
         : Timer.fixedDeadlineNs(words[2 * part.entered()], part.durationNs());
   }
 
+  /** No part is due before the time that this returns. */
+  public long firstDeadlineNs() {
+    long firstNs = Long.MAX_VALUE;
+    for (int stamp = 0; stamp < shape.stamps; stamp++) {
+      firstNs = Math.min(firstNs, words[2 * stamp] + shape.shortestNs[stamp]);
+    }
+    return firstNs;
+  }
+
   /** Gives a frame a part's variables. */
   public void loadVariables(ShapePart part, Frame into) {
     Variables variables = shape.family.rule(part.member()).variables();

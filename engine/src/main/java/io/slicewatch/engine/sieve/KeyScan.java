@@ -70,7 +70,7 @@ final class KeyScan {
       hashes[to - from] = window.hashes[head];
       events = steps.mayBeIdle(head) ? events : window.collect(head, events);
     }
-    window.touch(window.order, 0, events);
+    window.touch(window.order, 0, Math.min(events, 4 * CHUNK));
     rings.fetch(hashes, 0, to - from);
     for (int i = from; i < to; i++) {
       steps.takeSeveral(window.heads[i]);

@@ -5,7 +5,6 @@ import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
-import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.engine.rings.RingStore;
 import java.util.BitSet;
@@ -28,6 +27,7 @@ final class KeySteps {
   private final MatchWindow window;
   private final UndoLog undoLog;
   private final PassTerms pass;
+  private final KeySums sums;
   private final int turn;
   private final RowImage row = new RowImage();
   private PassTimes times;
@@ -53,6 +53,7 @@ final class KeySteps {
     this.undoLog = undoLog;
     this.mayOpen = rings.hasRoom();
     this.pass = pass;
+    this.sums = new KeySums(window, pass, moves);
     this.times = times;
     this.turn = turn;
   }
@@ -96,9 +97,9 @@ final class KeySteps {
     long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
     undoLog.offer(head, row);
     if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
-        || firstDeadlineNs() <= byNs
+        || row.firstDeadlineNs() <= byNs
         || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
-        || firstDeadlineNs() <= byNs) {
+        || row.firstDeadlineNs() <= byNs) {
       takeUnusual(head, terms, members);
     } else if (found != RingStore.NONE || row.shape.members != 0) {
       undoLog.keep();
@@ -135,7 +136,10 @@ final class KeySteps {
       return;
     }
     int count = window.collect(head, 0);
-    if (!window.haveOneKey(count)) {
+    boolean isUsual = !mayRace && !hasBusyParent && slots == window.summaries[head];
+    if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
+      return;
+    } else if (!window.haveOneKey(count)) {
       forwardEach(head, terms, count, members);
       return;
     }
@@ -155,6 +159,22 @@ final class KeySteps {
     eventful |=
         mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
     conclude(head, terms, count, members, eventful);
+  }
+
+  /** Takes a key whose events only add to totals, or changes nothing and returns false. */
+  private boolean takeAsSums(int head, FamilyTerms terms, int count, long members) {
+    read(terms);
+    long absent = members & ~row.shape.members;
+    if (absent != 0
+        && (!mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
+      return false;
+    }
+    undoLog.offer(head, row);
+    hasStepped = sums.play(row, count, times);
+    if (put(head)) {
+      undoLog.keep();
+    }
+    return hasStepped;
   }
 
   /** Whether no event of a key has a line to try, or a deadline to race with. */
@@ -241,23 +261,13 @@ final class KeySteps {
       return;
     }
     rings.read(place, row);
-    if ((row.shape.members & terms.removed) != 0 || firstDeadlineNs() <= terms.latestCutNs) {
+    if ((row.shape.members & terms.removed) != 0 || row.firstDeadlineNs() <= terms.latestCutNs) {
       long expired = 0;
       for (ShapePart part : row.shape.parts) {
         expired |= row.deadlineNs(part) <= terms.cutNs(part.member()) ? 1L << part.member() : 0;
       }
       moves.drop(row, expired);
     }
-  }
-
-  /** No part of the row is due before the time that this returns. */
-  private long firstDeadlineNs() {
-    RowShape shape = row.shape;
-    long firstNs = Long.MAX_VALUE;
-    for (int stamp = 0; stamp < shape.stamps; stamp++) {
-      firstNs = Math.min(firstNs, row.words[2 * stamp] + shape.shortestNs[stamp]);
-    }
-    return firstNs;
   }
 
   /** Steps the row for some members and returns 0, or returns members for which it cannot. */
@@ -312,7 +322,7 @@ final class KeySteps {
    */
   private long passDeadlines(
       FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
-    return (row.shape.timed & members) == 0 || firstDeadlineNs() > byNs
+    return (row.shape.timed & members) == 0 || row.firstDeadlineNs() > byNs
         ? 0
         : passDue(terms, members, previousNs, nextNs, byNs);
   }

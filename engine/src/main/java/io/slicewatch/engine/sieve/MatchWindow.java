@@ -196,6 +196,12 @@ final class MatchWindow {
     sort.sort(timesNs, count);
   }
 
+  /** Orders two matches as the trace does. */
+  int compare(int position, int other) {
+    long timeNs = timesNs[position];
+    return timeNs == timesNs[other] ? compareTie(position, other) : timeNs < timesNs[other] ? -1 : 1;
+  }
+
   private int compareTie(int position, int other) {
     int bySource = sources.compare(source(position), source(other));
     return bySource != 0 ? bySource : Long.compare(sequence(position), sequence(other));
@@ -214,14 +220,10 @@ final class MatchWindow {
     BatchMatches first = batch(order[0]);
     byte[] key = first.keyBytes(match(order[0]));
     int at = first.keyAt(match(order[0]));
-    int end = at + first.keyLength(match(order[0]));
+    int length = first.keyLength(match(order[0]));
     boolean isSame = true;
     for (int i = 1; i < count; i++) {
-      BatchMatches batch = batch(order[i]);
-      int match = match(order[i]);
-      int from = batch.keyAt(match);
-      isSame &=
-          Arrays.equals(key, at, end, batch.keyBytes(match), from, from + batch.keyLength(match));
+      isSame &= batch(order[i]).hasKey(match(order[i]), key, at, length);
     }
     return isSame;
   }
