@@ -7,7 +7,7 @@ import io.slicewatch.wire.Varints;
 
 /** Some events of one key and one entrance, in no order: what {@link Sums} needs of them. */
 public final class Addends {
-  /** Below this size, an amount is not large, and 2^24 of them add up within a long. */
+  /** Below this size, an amount is not large, and a million of them add up far within a long. */
   static final long MOST = 1L << 37;
 
   final Entrance entrance;
@@ -63,7 +63,7 @@ public final class Addends {
   }
 
   boolean areSmall() {
-    return count < 1 << 24 && least > -MOST && most < MOST;
+    return count < 1 << 20 && least > -MOST && most < MOST;
   }
 
   /** Gives a frame the event with the least amount, or that with the most. */

@@ -33,6 +33,7 @@ final class KeyScan {
     for (int from = 0; from < window.aloneCount; from += CHUNK) {
       takeAlone(from, Math.min(window.aloneCount, from + CHUNK));
     }
+    window.groups.copy(steps::needsEachEvent);
     for (int from = window.aloneCount; from < window.headCount; ) {
       from = takeSeveral(from);
     }
@@ -68,12 +69,17 @@ final class KeyScan {
     for (; to < window.headCount && to - from < CHUNK && events < 2 * CHUNK; to++) {
       int head = window.heads[to];
       hashes[to - from] = window.hashes[head];
-      events = steps.mayBeIdle(head) ? events : window.collect(head, events);
+      int size = window.groups.size(to);
+      if (size > 0 && size < KeySums.LEAST_EVENTS) {
+        events = window.groups.collect(to, events);
+      } else {
+        window.order[events++] = head;
+      }
     }
-    window.touch(window.order, 0, Math.min(events, 4 * CHUNK));
+    window.touchEvents(window.order, 0, events);
     rings.fetch(hashes, 0, to - from);
     for (int i = from; i < to; i++) {
-      steps.takeSeveral(window.heads[i]);
+      steps.takeSeveral(i);
     }
     return to;
   }

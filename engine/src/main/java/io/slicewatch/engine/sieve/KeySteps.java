@@ -66,9 +66,14 @@ final class KeySteps {
   }
 
   /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
-  boolean mayBeIdle(int head) {
+  private boolean mayBeIdle(int head) {
     int opening = pass.families[window.entrances[head]].openingSlots;
     return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
+  }
+
+  /** Whether a key's events will surely be read, and none is unusual. */
+  boolean needsEachEvent(int head) {
+    return !mayBeIdle(head) && (window.summaries[head] & MatchWindow.UNUSUAL) == 0;
   }
 
   /** Takes a key that has one event. */
@@ -120,8 +125,9 @@ final class KeySteps {
     }
   }
 
-  /** Takes a key that has more. */
-  void takeSeveral(int head) {
+  /** Takes a key that has more, given its index in the window's heads. */
+  void takeSeveral(int index) {
+    int head = window.heads[index];
     FamilyTerms terms = pass.families[window.entrances[head]];
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     long members = terms.membersOf(slots);
@@ -135,12 +141,12 @@ final class KeySteps {
         && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
       return;
     }
-    int count = window.collect(head, 0);
+    int count = window.groups.collect(index, 0);
     boolean isUsual = !mayRace && !hasBusyParent && slots == window.summaries[head];
     if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
       return;
     } else if (!window.haveOneKey(count)) {
-      forwardEach(head, terms, count, members);
+      forwardEach(head, terms, window.collect(head, 0), members);
       return;
     }
     long eventful = hasBusyParent ? members : 0;

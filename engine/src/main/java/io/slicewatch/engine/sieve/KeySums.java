@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySums {
   /** Fewer events are stepped sooner than their sums are checked. */
-  static final int LEAST_EVENTS = 24;
+  static final int LEAST_EVENTS = 32;
+
+  private static final int CHUNK = 256;
 
   private final MatchWindow window;
   private final PassTerms pass;
@@ -98,6 +100,9 @@ final class KeySums {
     int length = ofFirst.keyLength(window.match(first));
     boolean isSame = true;
     for (int i = 0; i < count; i++) {
+      if (i % CHUNK == 0) {
+        window.touchEvents(window.order, i, Math.min(count, i + CHUNK));
+      }
       int position = window.order[i];
       BatchMatches batch = window.batch(position);
       int match = window.match(position);

@@ -21,6 +21,8 @@ final class MatchWindow {
   /** What the arrays take for each match, with those of the sort and the table. */
   private static final int BYTES_PER_MATCH = 76;
 
+  private static final int USUAL_EVENT_BYTES = 40;
+
   long[] hashes = {};
   long[] timesNs = {};
   int[] entrances = {};
@@ -56,7 +58,14 @@ final class MatchWindow {
 
   private int batchCount;
   private int[] batchByMatch = {};
-  private int[] previous = {};
+
+  /** The position before each with the same key. */
+  int[] previous = {};
+
+  /** From {@link #size} on, positions are copies, which have no hash or link, and this index. */
+  private int[] matchOfCopy = {};
+
+  final KeyGroups groups = new KeyGroups(this);
 
   /** From index 1, as the table has positions. */
   private boolean[] isHead = {};
@@ -162,6 +171,26 @@ final class MatchWindow {
     headCount = alone + several;
   }
 
+  /** Makes room for some {@linkplain #copy copies} after the last position. */
+  void reserveCopies(int count) {
+    if (size + count > timesNs.length) {
+      int capacity = size + count + count / 2;
+      timesNs = Arrays.copyOf(timesNs, capacity);
+      entrances = Arrays.copyOf(entrances, capacity);
+      batchByMatch = Arrays.copyOf(batchByMatch, capacity);
+    }
+    matchOfCopy = matchOfCopy.length >= count ? matchOfCopy : new int[count + count / 2];
+  }
+
+  /** Makes a position after the last stand for a match too, but for its hash and oddness. */
+  void copy(int position, int copy) {
+    int batch = batchByMatch[position];
+    timesNs[copy] = timesNs[position];
+    entrances[copy] = entrances[position];
+    batchByMatch[copy] = batch;
+    matchOfCopy[copy - size] = position - bases[batch];
+  }
+
   /** Brings the details and the events of some matches into the cache. */
   void touch(int[] positions, int from, int to) {
     int sum = 0;
@@ -172,6 +201,20 @@ final class MatchWindow {
       BatchMatches batch = batch(positions[i]);
       int match = match(positions[i]);
       sum += batch.keyBytes(match)[batch.keyAt(match) + batch.keyLength(match)];
+    }
+    touched += sum;
+  }
+
+  /** Does the same for their fields too, as far as those are near their keys. */
+  void touchEvents(int[] positions, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += batch(positions[i]).fieldsAt(match(positions[i]));
+    }
+    for (int i = from; i < to; i++) {
+      byte[] bytes = batch(positions[i]).bytes();
+      int at = batch(positions[i]).fieldsAt(match(positions[i]));
+      sum += bytes[at] + bytes[Math.min(at + USUAL_EVENT_BYTES, bytes.length - 1)];
     }
     touched += sum;
   }
@@ -234,7 +277,7 @@ final class MatchWindow {
 
   /** A match's index in its {@link #batch}. */
   int match(int position) {
-    return position - bases[batchByMatch[position]];
+    return position < size ? position - bases[batchByMatch[position]] : matchOfCopy[position - size];
   }
 
   long earliestNs(int position) {
@@ -263,7 +306,7 @@ final class MatchWindow {
   }
 
   long bytes() {
-    return (long) BYTES_PER_MATCH * hashes.length;
+    return (long) BYTES_PER_MATCH * timesNs.length + groups.bytes();
   }
 
   void clear() {

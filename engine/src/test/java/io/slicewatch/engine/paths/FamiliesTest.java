@@ -66,11 +66,19 @@ class FamiliesTest {
     return family;
   }
 
-  private long step(String name, long amount, long members) {
-    EventType type = families.program().latestType(name);
+  private byte[] fields(String name, long amount) {
     Map<String, Object> fields = Map.of("account", "a", "id", "i", "amount", amount);
-    byte[] bytes = TraceEvent.of(name, "app", 5, fields).encode(type.schema(), false);
-    Entrance entrance = families.entrances(type.index())[0];
+    EventType type = families.program().latestType(name);
+    return TraceEvent.of(name, "app", 5, fields).encode(type.schema(), false);
+  }
+
+  private Entrance entrance(String name) {
+    return families.entrances(families.program().latestType(name).index())[0];
+  }
+
+  private long step(String name, long amount, long members) {
+    byte[] bytes = fields(name, amount);
+    Entrance entrance = entrance(name);
     return moves.step(
         row, entrance, members, bytes, 0, 5, RowImage.origin(0, 0, entrance.slot), true);
   }
@@ -109,6 +117,28 @@ class FamiliesTest {
     assertThat(row.shape).isSameAs(second);
     assertThat(row.words[2 * second.stamps]).isEqualTo(7);
     assertThat(step("open", Long.MAX_VALUE / 4, 1)).as("a number near overflow").isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "155, true", "154, false"})
+  void sumsAreAddedUpUnlessSomeOrderReachesTheLimit(int limit, boolean isSure) {
+    start(
+        """
+        rule sum per account {
+          var n: int = 0
+          state start { on open if n + amount > %d fail "over"
+                        on open set n = n + amount
+                        on shut set n = n - amount }
+        }
+        """.formatted(limit));
+    step("open", 100, 1);
+    moves.sums.start(row, 5);
+    for (String name : List.of("open", "shut")) {
+      Addends addends = requireNonNull(moves.sums.addends(entrance(name), 1));
+      List.of(5L, 20L, 10L).forEach(amount -> addends.add(fields(name, amount), 0));
+    }
+
+    assertThat(moves.sums.addUp()).isEqualTo(isSure);
   }
 
   @Test
