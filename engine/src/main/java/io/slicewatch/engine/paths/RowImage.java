@@ -55,9 +55,15 @@ public final class RowImage {
 
   /** No part is due before the time that this returns. */
   public long firstDeadlineNs() {
-    long firstNs = Long.MAX_VALUE;
-    for (int stamp = 0; stamp < shape.stamps; stamp++) {
-      firstNs = Math.min(firstNs, words[2 * stamp] + shape.shortestNs[stamp]);
+    long[] shortestNs = shape.shortestNs;
+    if (shortestNs.length == 0) {
+      return Timer.NEVER;
+    }
+    // Nearly all rows have one or two stamps, and a loop would take twice as long for those.
+    int last = shortestNs.length - 1;
+    long firstNs = Math.min(words[0] + shortestNs[0], words[2 * last] + shortestNs[last]);
+    for (int stamp = 1; stamp < last; stamp++) {
+      firstNs = Math.min(firstNs, words[2 * stamp] + shortestNs[stamp]);
     }
     return firstNs;
   }

@@ -59,7 +59,7 @@ final class KeySteps {
   }
 
   /** An event that is not due matters to its row only if it can race with a deadline that is. */
-  boolean needsRow(int position) {
+  private boolean needsRow(int position) {
     long timeNs = window.timesNs[position];
     return timeNs > times.cutNs()
         && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
@@ -78,41 +78,8 @@ final class KeySteps {
 
   /** Takes a key that has one event. */
   void takeAlone(int head) {
-    int entrance = window.entrances[head];
-    FamilyTerms terms = pass.families[entrance];
-    long members = pass.applying[entrance];
-    long timeNs = window.timesNs[head];
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    if (!times.isDue(timeNs)
-        || (window.summaries[head] & MatchWindow.UNUSUAL) != 0
-        || terms.hasBusyParent(batch, match)) {
-      takeUnusual(head, terms, members);
-      return;
-    }
-    // The rest is conclude(), for the commonest case, and gives up before it has changed anything.
-    long hash = window.hashes[head];
-    byte[] key = batch.keyBytes(match);
-    int at = batch.keyAt(match);
-    int length = batch.keyLength(match);
-    long found = rings.find(hash, terms.family, key, at, length);
-    place = found;
-    read(terms);
-    long absent = members & ~row.shape.members;
-    long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
-    undoLog.offer(head, row);
-    if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
-        || row.firstDeadlineNs() <= byNs
-        || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
-        || row.firstDeadlineNs() <= byNs) {
-      takeUnusual(head, terms, members);
-    } else if (found != RingStore.NONE || row.shape.members != 0) {
-      undoLog.keep();
-      rings.put(hash, found, key, at, length, row);
-    }
-  }
-
-  private void takeUnusual(int head, FamilyTerms terms, long members) {
+    FamilyTerms terms = pass.families[window.entrances[head]];
+    long members = pass.applying[window.entrances[head]];
     BatchMatches batch = window.batch(head);
     int match = window.match(head);
     long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
