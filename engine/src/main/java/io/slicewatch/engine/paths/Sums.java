@@ -94,7 +94,8 @@ public final class Sums {
   private boolean addUp(ShapePart part) {
     int member = part.member();
     List<Addends> own = new ArrayList<>(all);
-    own.removeIf(each -> (each.members >>> member & 1) == 0 || lines(each.entrance, member).length == 0);
+    own.removeIf(
+        each -> (each.members >>> member & 1) == 0 || lines(each.entrance, member).length == 0);
     row.loadVariables(part, frame);
     long[] start = variables(part.numberByVariable().length);
     Box box = new Box(start, start.clone(), start.clone(), start.clone());
@@ -103,7 +104,8 @@ public final class Sums {
         return false;
       }
     }
-    int[] moving = IntStream.range(0, start.length).filter(i -> box.low[i] != box.high[i]).toArray();
+    int[] moving =
+        IntStream.range(0, start.length).filter(i -> box.low[i] != box.high[i]).toArray();
     for (Addends addends : own) {
       if (moving.length > MOST_TOTALS
           || !takesOneLine(box, moving, addends, lines(addends.entrance, member))) {
@@ -170,7 +172,9 @@ public final class Sums {
     return true;
   }
 
-  /** Takes a step, and returns its line's number plus one, 0 for none, or -1 unless it only adds. */
+  /**
+   * Takes a step, and returns its line's number plus one, 0 for none, or -1 unless it only adds.
+   */
   private int choose(Line[] lines, long[] variables) {
     for (int i = 0; i < variables.length; i++) {
       frame.setNumber(i, variables[i]);
@@ -183,8 +187,8 @@ public final class Sums {
   }
 
   /**
-   * Gives the row its totals. The last event of each entrance must have been stepped since they were
-   * added up, which gives each total a word of its own.
+   * Gives the row its totals. The last event of each entrance must have been stepped since they
+   * were added up, which gives each total a word of its own.
    */
   public void store() {
     for (Total total : totals) {

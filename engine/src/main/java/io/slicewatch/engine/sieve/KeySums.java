@@ -83,7 +83,8 @@ final class KeySums {
       int position = window.order[i];
       if (times.isDue(window.timesNs[position])) {
         int slot = slot(position);
-        if (lastBySlot[slot] == MatchWindow.NONE || window.compare(position, lastBySlot[slot]) > 0) {
+        if (lastBySlot[slot] == MatchWindow.NONE
+            || window.compare(position, lastBySlot[slot]) > 0) {
           lastBySlot[slot] = position;
         }
         first = first == MatchWindow.NONE || window.compare(position, first) < 0 ? position : first;

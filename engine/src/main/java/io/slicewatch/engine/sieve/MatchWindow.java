@@ -242,7 +242,9 @@ final class MatchWindow {
   /** Orders two matches as the trace does. */
   int compare(int position, int other) {
     long timeNs = timesNs[position];
-    return timeNs == timesNs[other] ? compareTie(position, other) : timeNs < timesNs[other] ? -1 : 1;
+    return timeNs == timesNs[other]
+        ? compareTie(position, other)
+        : timeNs < timesNs[other] ? -1 : 1;
   }
 
   private int compareTie(int position, int other) {
@@ -277,7 +279,9 @@ final class MatchWindow {
 
   /** A match's index in its {@link #batch}. */
   int match(int position) {
-    return position < size ? position - bases[batchByMatch[position]] : matchOfCopy[position - size];
+    return position < size
+        ? position - bases[batchByMatch[position]]
+        : matchOfCopy[position - size];
   }
 
   long earliestNs(int position) {

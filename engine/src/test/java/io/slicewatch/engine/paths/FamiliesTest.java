@@ -130,7 +130,8 @@ class FamiliesTest {
                         on open set n = n + amount
                         on shut set n = n - amount }
         }
-        """.formatted(limit));
+        """
+            .formatted(limit));
     step("open", 100, 1);
     moves.sums.start(row, 5);
     for (String name : List.of("open", "shut")) {

@@ -98,9 +98,11 @@ final class BusyTotalsTest {
   }
 
   private static String lines(String event, String set, String arrow, SplittableRandom random) {
-    String failing = "on %s if %s %s fail \"over\"%s\n".formatted(event, pick(GUARDS, random), set, arrow);
+    String failing =
+        "on %s if %s %s fail \"over\"%s\n".formatted(event, pick(GUARDS, random), set, arrow);
     String guard = random.nextInt(6) == 0 ? " if n > 0" : "";
-    return (random.nextInt(4) == 0 ? "" : failing) + "on %s%s %s%s\n".formatted(event, guard, set, arrow);
+    return (random.nextInt(4) == 0 ? "" : failing)
+        + "on %s%s %s%s\n".formatted(event, guard, set, arrow);
   }
 
   /** The first five options are the likelier, since they let events be added up. */
