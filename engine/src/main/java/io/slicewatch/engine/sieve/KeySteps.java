@@ -27,6 +27,7 @@ final class KeySteps {
   private final MatchWindow window;
   private final UndoLog undoLog;
   private final PassTerms pass;
+  private final KeySums sums;
   private final int turn;
   private final RowImage row = new RowImage();
   private PassTimes times;
@@ -52,6 +53,7 @@ final class KeySteps {
     this.undoLog = undoLog;
     this.mayOpen = rings.hasRoom();
     this.pass = pass;
+    this.sums = new KeySums(window, pass, moves);
     this.times = times;
     this.turn = turn;
   }
@@ -64,9 +66,14 @@ final class KeySteps {
   }
 
   /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
-  boolean mayBeIdle(int head) {
+  private boolean mayBeIdle(int head) {
     int opening = pass.families[window.entrances[head]].openingSlots;
     return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
+  }
+
+  /** Whether a key's events will surely be read, and none is unusual. */
+  boolean needsEachEvent(int head) {
+    return !mayBeIdle(head) && (window.summaries[head] & MatchWindow.UNUSUAL) == 0;
   }
 
   /** Takes a key that has one event. */
@@ -85,8 +92,9 @@ final class KeySteps {
     }
   }
 
-  /** Takes a key that has more. */
-  void takeSeveral(int head) {
+  /** Takes a key that has more, given its index in the window's heads. */
+  void takeSeveral(int index) {
+    int head = window.heads[index];
     FamilyTerms terms = pass.families[window.entrances[head]];
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     long members = terms.membersOf(slots);
@@ -100,9 +108,12 @@ final class KeySteps {
         && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
       return;
     }
-    int count = window.collect(head, 0);
-    if (!window.haveOneKey(count)) {
-      forwardEach(head, terms, count, members);
+    int count = window.groups.collect(index, 0);
+    boolean isUsual = !mayRace && !hasBusyParent && slots == window.summaries[head];
+    if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
+      return;
+    } else if (!window.haveOneKey(count)) {
+      forwardEach(head, terms, window.collect(head, 0), members);
       return;
     }
     long eventful = hasBusyParent ? members : 0;
@@ -121,6 +132,22 @@ final class KeySteps {
     eventful |=
         mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
     conclude(head, terms, count, members, eventful);
+  }
+
+  /** Takes a key whose events only add to totals, or changes nothing and returns false. */
+  private boolean takeAsSums(int head, FamilyTerms terms, int count, long members) {
+    read(terms);
+    long absent = members & ~row.shape.members;
+    if (absent != 0
+        && (!mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
+      return false;
+    }
+    undoLog.offer(head, row);
+    hasStepped = sums.play(row, count, times);
+    if (put(head)) {
+      undoLog.keep();
+    }
+    return hasStepped;
   }
 
   /** Whether no event of a key has a line to try, or a deadline to race with. */
