@@ -96,7 +96,9 @@ final class Pingers implements AutoCloseable {
 
   ControllerStatus statusAt(int node) {
     return (ControllerStatus)
-        operator.await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3)).orElseThrow();
+        operator
+            .await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
+            .orElseThrow();
   }
 
   List<String> waitsAt(int node) {

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  *
  * <p>A node is slow when another finds it so and it finds most of its own links slow. If two find
  * only each other slow, the link between them is, and one gives way. At most a third of the nodes
- * are called slow at a time, so that a load which is too much for any does not leave the logs on two.
+ * are called slow at a time, so that a load which is too much for any does not leave the logs on
+ * two.
  */
 final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
@@ -53,7 +54,7 @@ final class FitnessReview {
     stopping.keySet().removeIf(node -> before.member(node) == null);
     ClusterMap map = before;
     for (Member member : before.members()) {
-      Fitness found = fitnessOf(member, map, nowNs);
+      Fitness found = fitnessOf(member, nowNs);
       if (found != Fitness.FIT && !LogPlacement.canDoWithout(map.members(), List.of(member.id()))) {
         found = Fitness.FIT;
       }
@@ -74,7 +75,8 @@ final class FitnessReview {
     return seats.stream()
         .filter(seat -> map.isUp(seat.node()) && !isSlow(map, seat.node()))
         .findFirst()
-        .map(heir -> map.withSeats(Stream.concat(Stream.of(heir), seats.stream()).distinct().toList()))
+        .map(heir ->
+            map.withSeats(Stream.concat(Stream.of(heir), seats.stream()).distinct().toList()))
         .orElse(map);
   }
 
@@ -83,7 +85,7 @@ final class FitnessReview {
     return member != null && member.fitness() == Fitness.SLOW;
   }
 
-  private Fitness fitnessOf(Member member, ClusterMap map, long nowNs) {
+  private Fitness fitnessOf(Member member, long nowNs) {
     int node = member.id();
     if (stopping.getOrDefault(node, member.fitness() == Fitness.STOPPING)) {
       return Fitness.STOPPING;
@@ -96,10 +98,7 @@ final class FitnessReview {
       return Fitness.FIT;
     }
     Complaint back = complaints.get(complaint.by);
-    boolean isMutual =
-        back != null
-            && back.by == node
-            && node > complaint.by;
+    boolean isMutual = back != null && back.by == node && node > complaint.by;
     boolean isCredible = !admittedNs.containsKey(complaint.by);
     return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
   }

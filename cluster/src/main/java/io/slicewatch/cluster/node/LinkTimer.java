@@ -138,7 +138,9 @@ final class LinkTimer {
   /** Whether most links, and at least two, are late, and that has happened again and again. */
   boolean isSelfSlow() {
     List<Link> poor =
-        links.values().stream().filter(link -> Long.bitCount(link.missed | link.lapsed) > 2).toList();
+        links.values().stream()
+            .filter(link -> Long.bitCount(link.missed | link.lapsed) > 2)
+            .toList();
     long lapsed = poor.stream().mapToLong(link -> link.lapsed).reduce(0, (all, one) -> all | one);
     return poor.size() >= 2
         && 2 * poor.size() > links.size()
@@ -146,12 +148,16 @@ final class LinkTimer {
         && context.monotonicNs() - startNs > COLD_NS;
   }
 
-  /** Whether no node but this one has lately answered every ping in time, of those that were asked. */
+  /**
+   * Whether no node but this one has lately answered every ping in time, of those that were asked.
+   */
   boolean hearsNobodyWellBut(int node) {
     List<Link> others =
-        links.entrySet().stream().filter(each -> each.getKey() != node).map(Map.Entry::getValue).toList();
-    return !others.isEmpty()
-        && others.stream().noneMatch(Link::isPromptLately);
+        links.entrySet().stream()
+            .filter(each -> each.getKey() != node)
+            .map(Map.Entry::getValue)
+            .toList();
+    return !others.isEmpty() && others.stream().noneMatch(Link::isPromptLately);
   }
 
   private void tick() {
@@ -188,7 +194,8 @@ final class LinkTimer {
   private void addBystanders(ClusterMap known) {
     long missing = BYSTANDERS - links.values().stream().filter(Link::isBystander).count();
     Stream.concat(known.voters().stream(), known.members().stream().map(Member::id))
-        .filter(node -> node != context.self().node() && known.isUp(node) && !links.containsKey(node))
+        .filter(
+            node -> node != context.self().node() && known.isUp(node) && !links.containsKey(node))
         .limit(Math.max(0, missing))
         .forEachOrdered(node -> links.put(node, new Link()));
   }

@@ -271,7 +271,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private boolean takeSeat(Channel channel, int lane) {
     return Protocol.isStandby(lane)
         ? seats.takeForStandby(channel, lane)
-        : lane == Protocol.DIRECTORY || seats.takeForLane(channel, services.listeners()::hasPromoted);
+        : lane == Protocol.DIRECTORY
+            || seats.takeForLane(channel, services.listeners()::hasPromoted);
   }
 
   private void handOver(Channel channel, IoLoop loop, Consumer<ChannelPipeline> install) {

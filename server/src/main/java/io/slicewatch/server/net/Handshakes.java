@@ -17,9 +17,8 @@ import java.util.SequencedMap;
  * <p>A failover may bring thousands at once, and every alert waits for the last. But if they took
  * the cores from logs and links, nodes would look dead to each other, and the next failover would
  * bring thousands more. So each thread works at most half of the time, on a few at a time and in
- * order of arrival. Those under way finish before more begin, and
- * one whose client has given up meanwhile costs nothing. The port's limit on connections bounds the
- * queue.
+ * order of arrival. Those under way finish before more begin, and one whose client has given up
+ * meanwhile costs nothing. The port's limit on connections bounds the queue.
  */
 final class Handshakes {
   private static final int MAX_LOOPS = 8;
