@@ -43,6 +43,20 @@ The first idea was "act only on `ACCEPTED`". But `flush` answers for all threads
 
 Python, Node and Go have no `flush`, so only Java can declare it.
 
+## What each part gains
+
+A load played two minutes of payments at 20,000 events a second from 100 sources, on three nodes. A process was killed every 2 s beside an agent, and one source overflowed every 20 s.
+Two hosts were lost with their spools, and 5 s later their nodes were deleted from a real API server. Each row is one run.
+
+| The lost hosts' sources | Retired after | Violations that were conclusive | Of those on keys made 10 s after a loss | Of a total that never resets | False |
+|---|---|---|---|---|---|
+| Plain, with the reaper | 5.7 and 5.8 s | 70.9% | 100% | 24.9% | 0 of 8,832 |
+| Acting once accepted, with the reaper | 5.5 and 5.9 s | 100% | 100% | 100% | 0 of 8,843 |
+
+A script that retired them by name had given 69%, so the reaper saves the person and nothing else. The declaration is what ends the doubt. Alerts still wait until a dead source is retired, so the p99 of
+the second run was 5.3 s. Only the lost hosts' sources waited for acceptance, and what that costs them was not measured. In that run a hold that was accepted just before its host died, and so never captured, counted as a true violation.
+The simulator's random runs have no such source yet.
+
 ## One agent for all users
 
 `--all-users` makes the spool folder like `/tmp`. A folder for each user was weighed: pods cannot name their own UID in a manifest, and each folder would need its own clock files.

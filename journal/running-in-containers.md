@@ -25,8 +25,8 @@ A model ran the product as containers would, and these came of it.
 
 | | It showed as | The fix |
 |---|---|---|
-| X7, names | A node with a new address stayed out for 31 s | Commands keep answers, and failures, for 1 s. A name with several addresses was always dialled at its first, so clients now draw another after a failure. The emitter does not change its application's cache |
-| X8, hardened hosts | With a `noexec` temporary folder a node silently lost epoll, and healed in 51 s | Netty's and Kafka's native code is unpacked in the release, and loaded from there. A node without epoll says so. RocksDB already used the data folder |
+| X7, names | A node with a new address stayed out for 31 s | Commands keep answers, and failures, for 1 s. A name with several addresses was always dialled at its first, so clients now draw another after a failure. It is back in 9 s, against 7 s with the same address. The emitter does not change its application's cache |
+| X8, hardened hosts | With a `noexec` temporary folder a node silently lost epoll, and healed in 51 s | Netty's and Kafka's native code is unpacked in the release, and loaded from there. It heals in 5 s. A node without epoll says so. RocksDB already used the data folder |
 | X9, credentials | The agent kept its first token. OAUTHBEARER could not work | All commands follow the file, with the emitter's class. Kafka's client needs two libraries that it does not declare. The first guess was jose4j alone, and the error hid its cause, so it now gives the whole chain. `jdeps` named the other, Jackson 2 |
 | X10, conventions | See below | |
 
@@ -34,4 +34,4 @@ A model ran the product as containers would, and these came of it.
 - `Retry-After` is kept in the poster, so it also holds for reminders and troubles. It is capped at 5 minutes.
 - An idle connection stays for 620 s, since load balancers keep theirs for up to 600 s. Idle connections already had a bound on their memory. The 60 s still hold for a body and for an answer.
 - `absent(slicewatch_ready == 1)` stays quiet while any other cluster is ready. The alert now remembers each cluster for a day.
-- Of X11, a line of `null` is skipped, and events wrapped in one member get the right advice. They are not read.
+- Of X11, a line of `null` is skipped in a file, though not in a post, where it may be an event that its sender failed to write. And events wrapped in one member get the right advice. They are not read.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
+import io.slicewatch.wire.SourceKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,16 @@ class DeliveryTest {
     assertThat(host.lane.dataFrames).isBetween(400, 403);
     assertThat(host.lane.acks).isBetween(99, 102);
     assertThat(host.lane.only().promiseNs).isGreaterThan(host.trueTimeNs() - 251 * MS);
+  }
+
+  @Test
+  void oneThatActsOnceAcceptedSaysSoAndClosesForGood() {
+    Emitter emitter = host.connect(Holds.source().actsOnceAccepted());
+    CompletableFuture<Delivery> ended = emitter.pauseAsync();
+    host.run(2);
+    assertThat(ended).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(host.lane.only().kind).isEqualTo(SourceKind.ACTS_ONCE_ACCEPTED);
+    assertThat(host.lane.only().ending).isEqualTo(Ending.CLEAN);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class FakeLane {
     long promiseNs;
     long refused;
     boolean jumped;
+    SourceKind kind = SourceKind.PLAIN;
     volatile Request.@Nullable Ending ending;
 
     Source(SourceInfo info) {
@@ -127,6 +129,7 @@ final class FakeLane {
         Source source =
             sources.computeIfAbsent(hello.source().incarnation(), id -> new Source(hello.source()));
         assertThat(hello.firstSequence()).isLessThanOrEqualTo(source.records.size());
+        source.kind = hello.kind();
         handles.put(hello.handle(), source);
         source.promiseNs = Math.max(source.promiseNs, hello.earliestNs() - 1);
         return new Reply.Welcome(

@@ -43,7 +43,10 @@ final class EventDecoder {
   private final Declarations declared;
   private final Sources sources;
   private final Times times;
-  private final boolean needsTime;
+
+  /** True for a file, and false for a post or a relayed record. */
+  final boolean needsTime;
+
   private final boolean checksKeys;
   private @Nullable Frame frame;
 

@@ -42,7 +42,7 @@ final class JsonScanner extends Format.Scanner {
     while (at < end && bytes[at] != '{') {
       if (bytes[at] == '\n') {
         lines++;
-      } else if (oneLineEach && isTombstone()) {
+      } else if (skipsTombstones && oneLineEach && isTombstone()) {
         at += TOMBSTONE.length - 1;
       } else if (bytes[at] != ' ' && bytes[at] != '\r' && bytes[at] != '\t') {
         recordLine = lines;

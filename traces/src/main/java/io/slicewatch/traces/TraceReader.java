@@ -166,6 +166,7 @@ public final class TraceReader {
       return 0;
     }
     Format.Scanner scanner = format.scanner(decoder.line);
+    scanner.skipsTombstones = decoder.needsTime;
     scanner.start(piece.bytes, piece.length);
     try {
       while (scanner.next()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.check.TraceCheck;
@@ -50,6 +51,26 @@ class ForeignFeedsTest {
     assertThat(violations(events, byType(null, null))).containsExactly("bad");
     assertThat(notes).hasSize(3).anyMatch(note -> note.endsWith("--source-column source"));
     assertThat(violations(events, byType("source", null))).containsExactly("good");
+  }
+
+  @Test
+  void aTombstoneIsSkippedInAFileAndRefusedInAPost() {
+    List<String> events = new ArrayList<>(DELIVERED);
+    events.add(1, "null");
+    events.add("null");
+    assertThat(violations(events, byType(null, null))).containsExactly("bad");
+
+    byte[] post = "{\"event\":\"other\"}\nnull\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> TraceReader.decodeJson(post, new Declarations(RULES), new Sources()))
+        .hasMessageContaining("line 2");
+  }
+
+  @Test
+  void eventsInsideOneMemberGetAdvice() {
+    List<String> wrapped = List.of("{'Records':[" + String.join(",", DELIVERED) + "]}");
+
+    assertThatThrownBy(() -> violations(wrapped, byType(null, null)))
+        .hasMessageContaining("If 'Records' holds the events");
   }
 
   @Test
