@@ -2,6 +2,7 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.cluster.control.ControlMessage.Stumbled;
 import io.slicewatch.cluster.log.LogMessage.Knock;
 import io.slicewatch.cluster.runtime.Address;
 
@@ -18,23 +19,38 @@ import io.slicewatch.cluster.runtime.Address;
 final class PeerWatch {
   static final long TICK_NS = MILLISECONDS.toNanos(100);
 
+  private static final int REFUSED_TICKS = 2;
   private static final int KNOCK_TICKS = 3;
   private static final int DEAF_TICKS = 5;
   private static final long SUSPECT_TICKS = 7;
   private static final long BUSY_TICKS = 30;
 
+  /** The other copy speaks at least every other tick, so a longer pause is worth looking into. */
+  private static final long STUMBLE_NS = MILLISECONDS.toNanos(290);
+
+  /** How long the agent's word holds, that this node's own links are slow. */
+  private static final int OWN_FAULT_TICKS = 3;
+
   private final LogSite site;
   private long silentTicks;
   private long troubledTicks;
   private long ticksSinceAgent = Integer.MAX_VALUE;
+  private int ownFaultTicks;
+  private long heardNs;
   private boolean peerHears = true;
   private boolean spokeLastTick;
 
   PeerWatch(LogSite site) {
     this.site = site;
+    this.heardNs = site.context().monotonicNs();
   }
 
   void heard() {
+    long nowNs = site.context().monotonicNs();
+    if (nowNs - heardNs > STUMBLE_NS) {
+      reportStumble();
+    }
+    heardNs = nowNs;
     silentTicks = 0;
     if (peerHears) {
       troubledTicks = 0;
@@ -52,7 +68,24 @@ final class PeerWatch {
     }
   }
 
+  /** A node that is slow to all others would otherwise evict one sound partner after another. */
+  void blameOwnNode() {
+    ownFaultTicks = OWN_FAULT_TICKS;
+  }
+
+  boolean blamesOwnNode() {
+    return ownFaultTicks > 0;
+  }
+
+  private void reportStumble() {
+    site.context().send(Address.agent(site.node()), new Stumbled(site.peer()));
+  }
+
   void tick() {
+    ownFaultTicks = Math.max(0, ownFaultTicks - 1);
+    if (troubledTicks >= KNOCK_TICKS) {
+      reportStumble();
+    }
     silentTicks++;
     ticksSinceAgent++;
     if (++troubledTicks > KNOCK_TICKS) {
@@ -76,7 +109,10 @@ final class PeerWatch {
   }
 
   boolean suspects() {
-    return troubledTicks > SUSPECT_TICKS
+    if (silentTicks >= REFUSED_TICKS && site.context().findsNoProcessAt(site.peer())) {
+      return true;
+    }
+    return troubledTicks > (blamesOwnNode() ? BUSY_TICKS : SUSPECT_TICKS)
         && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
             || Math.min(troubledTicks, ticksSinceAgent)
                 >= SUSPECT_TICKS * site.unrest().patienceWithSilence());
