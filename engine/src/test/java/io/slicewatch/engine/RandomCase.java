@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 public final class RandomCase {
   public static final long START_NS = 1_800_000_000_000_000_000L;
 
-  /** Seeds from this on use the whole language, and from twice this many windows. Lower ones give the rules that they always have. */
+  /**
+   * Seeds from this on use the whole language, and from twice this many windows. Lower ones give
+   * the rules that they always have.
+   */
   public static final int WHOLE_LANGUAGE = 1_000_000_000;
 
   public final SplittableRandom random;
@@ -72,7 +75,8 @@ public final class RandomCase {
   /** The same seeds, and half as many more that use the whole language. */
   public static IntStream seedsOfWholeLanguage(int usually) {
     return IntStream.concat(
-            seeds(usually), seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + (1 + seed % 2) * WHOLE_LANGUAGE))
+            seeds(usually),
+            seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + (1 + seed % 2) * WHOLE_LANGUAGE))
         .distinct();
   }
 

@@ -287,7 +287,9 @@ public final class RandomRules {
       String copy =
           variables.get("v1") == FieldType.INT ? " set v1 = " + reading.of(FieldType.INT, 0) : "";
       String effects =
-          random.nextInt(4) > 0 ? fail(usual) : random.nextBoolean() ? copy : effects(usual) + arrow(0);
+          random.nextInt(4) > 0
+              ? fail(usual)
+              : random.nextBoolean() ? copy : effects(usual) + arrow(0);
       return "on " + String.join(" or ", named) + " if " + guard + effects;
     }
 

@@ -94,7 +94,8 @@ public final class Simulation {
     this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
-            .map(fate -> new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
+            .map(fate ->
+                new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
             .toList();
     this.cluster =
         new SimulatedCluster(

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.ast.Rule;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -17,6 +16,7 @@ import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.windows.WindowDoubt;
 import io.slicewatch.engine.windows.WindowStep;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Protocol;
@@ -165,7 +165,8 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state or a window, or would have created it.
+   * Reports a binding if a dropped event was named by its state or a window, or would have created
+   * it.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
@@ -183,7 +184,9 @@ final class Judge implements Case.TimerListener {
     }
     shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
     Rule text = rule().written();
-    if (shown != null || cases.abandoned.has(doubt.binding) || text.feedsWindow(text.triggers().get(trigger))) {
+    if (shown != null
+        || cases.abandoned.has(doubt.binding)
+        || text.feedsWindow(text.triggers().get(trigger))) {
       concerns(doubt, row, shown, failure, event, drop);
     }
   }

@@ -138,8 +138,7 @@ final class RuleWindows {
       WindowStep step, int window, WindowPlan.Intake intake, EventBlock block, int event) {
     Condition condition = intake.condition();
     boolean isSure =
-        !step.isDropped
-            || (block.flags(event) == EventBlock.LOST && intake.countsLost());
+        !step.isDropped || (block.flags(event) == EventBlock.LOST && intake.countsLost());
     if (isSure && condition != null) {
       if (condition.rejects(block.bytes(event), block.offset(event), frame)) {
         return;

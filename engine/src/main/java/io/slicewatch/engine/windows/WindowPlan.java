@@ -196,7 +196,8 @@ public final class WindowPlan {
                   feed.condition() == null
                       ? null
                       : new Condition(feed.condition(), route.type().declaration()),
-                  feed.field() == null ? -1 : route.type().schema().indexOf(feed.field().name()), feed.condition() == null && feed.field() == null && onlyWorsens(window)));
+                  feed.field() == null ? -1 : route.type().schema().indexOf(feed.field().name()),
+                  feed.condition() == null && feed.field() == null && onlyWorsens(window)));
     }
     return compiled;
   }
@@ -221,7 +222,10 @@ public final class WindowPlan {
 
   /** Whether more events in a window can only add failures. */
   private boolean onlyWorsens(Window window) {
-    return !steers && rule.states().stream().flatMap(state -> state.on().stream()).allMatch(line -> failsAllTheMore(line, window));
+    return !steers
+        && rule.states().stream()
+            .flatMap(state -> state.on().stream())
+            .allMatch(line -> failsAllTheMore(line, window));
   }
 
   private static boolean failsAllTheMore(Transition line, Window window) {

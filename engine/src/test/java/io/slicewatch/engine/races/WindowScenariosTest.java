@@ -1,15 +1,17 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.Gap;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Windows under error bounds, drops and gaps. Times are in ms. */
 class WindowScenariosTest extends StampedScenarios {
-  private static final String EVENTS = "event a(k: key, j: key, n: int) event b(k: key, j: key, n: int) ";
+  private static final String EVENTS =
+      "event a(k: key, j: key, n: int) event b(k: key, j: key, n: int) ";
   private static final String SUM = stateless("sum(a.n)", "on a if w > 200");
   private static final String COUNT = stateless("count(a)", "on a if w > 2");
   private static final String ONCE =
@@ -23,11 +25,15 @@ class WindowScenariosTest extends StampedScenarios {
           """;
 
   private static String stateless(String window, String line) {
-    return EVENTS + "rule r per k { window w = %s in any 4s state s { %s fail \"x\" } }".formatted(window, line);
+    return EVENTS
+        + "rule r per k { window w = %s in any 4s state s { %s fail \"x\" } }"
+            .formatted(window, line);
   }
 
   private void silent(long fromMs, long untilMs, boolean wasEmpty) {
-    notice(new GapNotice.Opened(at(fromMs), new Gap(9, "quiet", List.of("a"), at(fromMs), Gap.Reason.SILENT)));
+    notice(
+        new GapNotice.Opened(
+            at(fromMs), new Gap(9, "quiet", List.of("a"), at(fromMs), Gap.Reason.SILENT)));
     notice(new GapNotice.Ended(at(untilMs), 9, at(untilMs), wasEmpty));
   }
 
@@ -83,7 +89,8 @@ class WindowScenariosTest extends StampedScenarios {
     emit(1001, 2, "y", "b");
     emit(1010, 2, "y", "b");
 
-    assertThat(failures(stateless("count(a)", "on b if w > 0"))).containsExactly("suspect 1001", "violation 1010");
+    assertThat(failures(stateless("count(a)", "on b if w > 0")))
+        .containsExactly("suspect 1001", "violation 1010");
   }
 
   @Test
@@ -105,7 +112,9 @@ class WindowScenariosTest extends StampedScenarios {
 
     assertThat(failures(COUNT)).containsExactly("violation 1200", "violation 4700");
     assertThat(failures(SUM)).containsExactly("suspect 1200", "violation 4700");
-    assertThat(failures(stateless("max(a.n)", "on a if w > 99"))).hasSize(4).allMatch(each -> each.startsWith("violation"));
+    assertThat(failures(stateless("max(a.n)", "on a if w > 99")))
+        .hasSize(4)
+        .allMatch(each -> each.startsWith("violation"));
     assertThat(failures(stateless("min(a.n)", "on a if w > 99")))
         .containsExactly("suspect 1000", "suspect 1100", "suspect 1200", "violation 4700");
   }

@@ -1,15 +1,16 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Verdicts;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.engine.Verdict;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import java.util.LongSummaryStatistics;
+import io.slicewatch.engine.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows of many chunks, through snapshots and on disk. */
 class LargeWindowsTest {
@@ -43,7 +44,11 @@ class LargeWindowsTest {
       hot.add(new long[] {nowNs, value});
       if (value == 0) {
         long fromNs = nowNs - 40_000 * MS;
-        LongSummaryStatistics all = hot.stream().filter(each -> each[0] >= fromNs).mapToLong(each -> each[1]).summaryStatistics();
+        LongSummaryStatistics all =
+            hot.stream()
+                .filter(each -> each[0] >= fromNs)
+                .mapToLong(each -> each[1])
+                .summaryStatistics();
         expected.add(all.getCount() + " " + all.getSum() + " " + all.getMin() + " " + all.getMax());
       }
       if (i % 1000 == 0) {
@@ -68,7 +73,8 @@ class LargeWindowsTest {
 
   @Test
   void aMillionMayComeAndNoMore() {
-    try (Rig rig = new Rig("event a() rule r per all { expect a at most 1000000 times in any 1h }")) {
+    try (Rig rig =
+        new Rig("event a() rule r per all { expect a at most 1000000 times in any 1h }")) {
       for (int i = 1; i <= 1_000_001; i++) {
         rig.emit(i * MS, "a");
         if (i % 10_000 == 0) {
@@ -84,13 +90,18 @@ class LargeWindowsTest {
 
   @Test
   void aSumThatDoesNotFitOverflowsTheStepThatReadsIt() {
-    try (Rig rig = new Rig("event a(k: key, n: int) rule r per k { window w = sum(a.n) in any 1s state s { on a if n == 0 and w < 0 fail \"x\" } }")) {
+    try (Rig rig =
+        new Rig(
+            "event a(k: key, n: int) rule r per k { window w = sum(a.n) in any 1s state s { on a if n == 0 and w < 0 fail \"x\" } }")) {
       rig.emit(0, "a", "k", "k", "n", Long.MAX_VALUE);
       rig.emit(MS, "a", "k", "k", "n", 1L);
       rig.emit(2 * MS, "a", "k", "k", "n", 0L);
       rig.advance(Rig.SECOND);
 
-      assertThat(rig.verdicts).singleElement().matches(verdict -> verdict.reason().startsWith(Verdicts.OVERFLOW) && verdict.timeNs() == 2 * MS);
+      assertThat(rig.verdicts)
+          .singleElement()
+          .matches(verdict ->
+              verdict.reason().startsWith(Verdicts.OVERFLOW) && verdict.timeNs() == 2 * MS);
     }
   }
 }

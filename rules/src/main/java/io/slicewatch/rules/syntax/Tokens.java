@@ -47,6 +47,16 @@ public final class Tokens {
     return tokens.get(Math.max(0, next - 1));
   }
 
+  /** How many tokens have been taken. */
+  public int position() {
+    return next;
+  }
+
+  /** Goes back to an earlier {@link #position}. */
+  public void rewind(int position) {
+    next = position;
+  }
+
   public boolean atEnd() {
     return peek().kind() == Kind.END;
   }

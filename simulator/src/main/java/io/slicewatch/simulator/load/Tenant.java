@@ -71,7 +71,8 @@ public final class Tenant {
    * @param mayHaveRandomRules false where the load must be steady, since random timers may loop
    * @param usesWholeLanguage whether its rules are always random, with windows and optional fields
    */
-  public Tenant(Fate fate, RandomGenerator random, boolean mayHaveRandomRules, boolean usesWholeLanguage) {
+  public Tenant(
+      Fate fate, RandomGenerator random, boolean mayHaveRandomRules, boolean usesWholeLanguage) {
     this.fate = fate;
     this.random = random;
     this.rules = new TenantRules(name(), random, mayHaveRandomRules, usesWholeLanguage);

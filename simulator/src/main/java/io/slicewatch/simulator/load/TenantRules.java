@@ -99,13 +99,18 @@ public final class TenantRules {
   private int limit = 8;
   private int named;
 
-  TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, boolean usesWholeLanguage) {
+  TenantRules(
+      String tenant, RandomGenerator random, boolean mayBeRandom, boolean usesWholeLanguage) {
     this.tenant = tenant;
     this.random = random;
-    this.generator = (random.nextBoolean() || usesWholeLanguage) && mayBeRandom ? new RandomRules(random, TICK_NS) : null;
+    this.generator =
+        (random.nextBoolean() || usesWholeLanguage) && mayBeRandom
+            ? new RandomRules(random, TICK_NS)
+            : null;
     if (generator != null && usesWholeLanguage) {
       // The witness must see every event.
-      (random.nextBoolean() ? generator.withManyWindows() : generator.withWholeLanguage()).withoutConditions();
+      (random.nextBoolean() ? generator.withManyWindows() : generator.withWholeLanguage())
+          .withoutConditions();
     }
     for (int i = generator == null ? PAYMENT_RULES.size() : random.nextInt(1, 4); i > 0; i--) {
       write(newName());

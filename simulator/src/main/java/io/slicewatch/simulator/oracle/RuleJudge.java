@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.oracle;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Judges what one rule said of its gaps, and has each of its bindings judged. */
 final class RuleJudge {
@@ -64,15 +64,18 @@ final class RuleJudge {
     this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
-    Stream<Trigger> feeding = triggers.stream().filter(trigger -> history.versions().stream().anyMatch(version -> version.rule.feedsWindow(trigger)));
+    Stream<Trigger> feeding =
+        triggers.stream()
+            .filter(trigger ->
+                history.versions().stream().anyMatch(version -> version.rule.feedsWindow(trigger)));
     Stream<Trigger> writing =
         history.versions().stream()
             .flatMap(version -> version.rule.states().stream())
             .flatMap(state -> state.on().stream())
             .filter(line -> line.target() != Transition.STAY || !line.assignments().isEmpty())
             .flatMap(line -> line.triggers().stream());
-    this.changingTypes = Stream.concat(feeding, writing).map(Trigger::event)
-            .collect(Collectors.toSet());
+    this.changingTypes =
+        Stream.concat(feeding, writing).map(Trigger::event).collect(Collectors.toSet());
     this.events =
         trace.events().stream().filter(event -> types.contains(event.emission().type())).toList();
     for (int i = 0; i < events.size(); i++) {

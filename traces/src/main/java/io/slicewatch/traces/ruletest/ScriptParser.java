@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * test   = "test" STRING [ "for" NAME { "," NAME } ] [ "at" STRING ] "{" { step } "}"
- * step   = [ "lost" ] call | "wait" DURATION
+ * step   = [ "lost" ] call | "wait" DURATION | "repeat" NUMBER "{" { step } "}"
  *        | "expect" ( "violation" | "inconclusive" ) call [ STRING ]
  * call   = NAME "(" [ NAME "=" literal { "," NAME "=" literal } ] ")"
  * </pre>
@@ -45,6 +45,7 @@ public final class ScriptParser {
   private static final long DEFAULT_START_NS = 1_893_456_000_000_000_000L;
 
   private static final long MILLION = 1_000_000;
+  private static final int MAX_STEPS = 2_000_000;
 
   private record Argument(Token name, Token token, Expr.Literal value) {}
 
@@ -53,6 +54,7 @@ public final class ScriptParser {
   private final Tokens tokens;
   private final TermParser terms;
   private List<Rule> rules = List.of();
+  private boolean isRepeating;
   private long nowNs;
   private long lastWaitFromNs;
 
@@ -91,6 +93,7 @@ public final class ScriptParser {
     Token start = tokens.expect("test", "write test \"what it shows\" { ... }");
     String name = tokens.expect(Kind.STRING, "a name", "write test \"what it shows\"").text();
     rules = ruleSet.rules();
+    isRepeating = false;
     if (tokens.accept("for")) {
       Map<String, Rule> chosen = new LinkedHashMap<>();
       do {
@@ -105,6 +108,12 @@ public final class ScriptParser {
     tokens.expect("{", "put the steps in braces");
     List<Script.Event> events = new ArrayList<>();
     List<Script.Expectation> expectations = new ArrayList<>();
+    steps(events, expectations);
+    return new Script(name, start.place(), rules, startNs, nowNs, events, expectations);
+  }
+
+  /** Reads steps up to a closing brace. */
+  private void steps(List<Script.Event> events, List<Script.Expectation> expectations) {
     while (!tokens.accept("}")) {
       if (tokens.peek(1).is("(")) {
         events.add(event(false));
@@ -112,16 +121,36 @@ public final class ScriptParser {
         events.add(event(true));
       } else if (tokens.accept("wait")) {
         pass(terms.durationNs(1));
+      } else if (!isRepeating && tokens.accept("repeat")) {
+        repeat(events, expectations);
       } else if (tokens.accept("expect")) {
         expectations.add(expectation());
       } else {
         throw tokens.expected(
-            "an event, 'lost', 'wait', 'expect' or '}'",
-            List.of("lost", "wait", "expect"),
+            "an event, 'lost', 'wait', 'repeat', 'expect' or '}'",
+            List.of("lost", "wait", "repeat", "expect"),
             "write an event as hold(hold = \"h1\")");
       }
     }
-    return new Script(name, start.place(), rules, startNs, nowNs, events, expectations);
+  }
+
+  private void repeat(List<Script.Event> events, List<Script.Expectation> expectations) {
+    String fix = "write repeat 100 { ... }, with a number from 1 to a million and one";
+    Token count = tokens.expect(Kind.NUMBER, "a count", fix);
+    if (!count.text().matches("[1-9][0-9]{0,5}|100000[01]")) {
+      throw tokens.abandon(count, count.describe() + " is not a count", fix);
+    }
+    tokens.expect("{", fix);
+    int start = tokens.position();
+    isRepeating = true;
+    for (int round = Integer.parseInt(count.text()); round > 0; round--) {
+      tokens.rewind(start);
+      steps(events, expectations);
+      if (events.size() + expectations.size() > MAX_STEPS) {
+        throw tokens.abandon(count, "a test has at most " + MAX_STEPS + " steps", "repeat less");
+      }
+    }
+    isRepeating = false;
   }
 
   private long time() {
