@@ -69,7 +69,8 @@ spec:
             - --host=$(POD_NAME).{{ include "slicewatch.domain" . }}
             - --port={{ .Values.node.port }}
             - --bind=$(POD_IP)
-            - --machine=$(MACHINE)
+            - --machine=$(NODE_NAME)
+            - --zone=$(ZONE)
             - --cores={{ .Values.node.cores }}
             - --memory={{ .Values.node.memory }}
             - --credentials=/etc/slicewatch/node.credentials
@@ -80,11 +81,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-            {{- if $zone }}
-            - {name: MACHINE, value: {{ quote $zone }}}
-            {{- else }}
-            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-            {{- end }}
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: ZONE, value: {{ quote $zone }}}
           ports: [{name: https, containerPort: {{ .Values.node.port }}}]
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}

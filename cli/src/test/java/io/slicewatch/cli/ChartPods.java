@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,7 +40,7 @@ record ChartPods(Path folder, Path secrets, Path hostPath, Path hosts) {
       variables.put(
           variable.getName(),
           variable.getValueFrom() == null
-              ? expand(variable.getValue(), variables)
+              ? expand(Objects.toString(variable.getValue(), ""), variables)
               : requireNonNull(fields.get(variable.getValueFrom().getFieldRef().getFieldPath())));
     }
     List<String> words = container.getArgs().stream().map(word -> expand(word, variables)).toList();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.fabric8.kubernetes.api.model.EnvVar;
 import io.fabric8.kubernetes.api.model.Node;
 import io.fabric8.kubernetes.api.model.NodeBuilder;
 import io.fabric8.kubernetes.api.model.PodBuilder;
@@ -106,6 +107,7 @@ class KubernetesTest {
     PodSpec inB =
         api.apps().statefulSets().withName("zoned-b").require().getSpec().getTemplate().getSpec();
     assertThat(inB.getNodeSelector()).containsEntry("topology.kubernetes.io/zone", "b");
+    assertThat(inB.getContainers().getFirst().getEnv()).contains(new EnvVar("ZONE", "b", null));
     assertThat(inB.getContainers().getFirst().getArgs())
         .anyMatch(word -> word.matches("--bootstrap=zoned-a-0.*,zoned-b-0.*,zoned-c-0.*"));
     assertThat(kubernetes.helm("template", CHART, "--set", "image=i").err())
