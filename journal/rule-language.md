@@ -47,3 +47,12 @@ Keys are stored, and `LanguageTest` pins three of them.
 `rules test` reports the lines that no test took. A callback in the engine would sit on the hottest path, and group moves take a
 line without stepping each row. But `fail` changes nothing except the verdicts. So each test runs a second time on rules in which
 every line fails with its own number.
+
+## Optional fields, conditions on events, and `per all`
+
+- Whether an optional field is present is a hidden `bool` field at the schema's end. A sentinel would have taken a value from
+  `int`, and a bitmap would have changed the encoding of every event.
+- An event's `if` is conjoined to each guard that reads the event, so the analyses of gaps and races need not know of it.
+  Readers also drop such events early, but nothing depends on that.
+- Events that share a spelling make several events of one record. A numbered post therefore counts records, not events.
+- `per all` is a rule with no parameters, at position 0. A made-up constant key would have shown in every verdict.

@@ -57,10 +57,10 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
-  /** An overload takes many events, so few runs have one, unless there are few other faults. */
   /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
   private static final long WHOLE_LANGUAGE = 1_000_000_000;
 
+  /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
   private final Recipe recipe;

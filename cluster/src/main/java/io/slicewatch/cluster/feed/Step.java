@@ -11,7 +11,7 @@ import java.util.List;
  * One rule's work on a sampled event.
  *
  * @param first the lowest position that it goes to
- * @param keyOffset where the event has the rule's leading key
+ * @param keyOffset where the event has the rule's leading key, or -1 under {@code per all}
  */
 public record Step(Route route, long first, int keyOffset) {
   /** An event's steps, but for those that go to every shard, which no cut can share out. */
@@ -33,7 +33,7 @@ public record Step(Route route, long first, int keyOffset) {
           int at = offsets[field];
           hashes[field] = program.hashKey(bytes, at, Keys.length(bytes, at));
         }
-        int keyOffset = offsets[route.leadingFields()[0]];
+        int keyOffset = route.leadingFields().length == 0 ? -1 : offsets[route.leadingFields()[0]];
         steps.add(new Step(route, route.firstPosition(hashes, eventHash), keyOffset));
       }
     }

@@ -73,6 +73,7 @@ final class LoadSample {
                 step -> home.range.contains(step.first()) ? step.first() : home.range.first())
             .toArray(),
         steps.stream()
+            .filter(step -> step.keyOffset() >= 0)
             .map(step ->
                 new Key(
                     type.schema().fields().get(step.route().leadingFields()[0]).name(),
