@@ -39,6 +39,12 @@ final class Admission {
    */
   private static final long AMPLE_NS = 2_000_000_000L;
 
+  /**
+   * Each rise of the credit costs a reply and a frame for every source that waits. So while shards
+   * are behind, it rises only by this part of what they have left, or more.
+   */
+  private static final int RISES_IN_A_WINDOW = 3;
+
   /** Room for the frontiers and checkpoints that let the log be trimmed again. */
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
@@ -49,6 +55,7 @@ final class Admission {
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
+  private long creditNs;
   private long logWindowNs = SHARD_WINDOW_NS;
   private long halvedNs;
   private long updatedNs;
@@ -101,7 +108,7 @@ final class Admission {
   /** What emitters are told. A lane that is well ahead of the clock needs to tell them nothing. */
   long creditNs(long nowNs) {
     long latestNs = horizonNs();
-    return latestNs > nowNs + AMPLE_NS ? Reply.Credit.UNLIMITED : latestNs;
+    return latestNs > nowNs + AMPLE_NS ? Reply.Credit.UNLIMITED : Math.min(latestNs, creditNs);
   }
 
   LaneStatus.Pressure pressure() {
@@ -131,6 +138,11 @@ final class Admission {
       }
     }
     hasStalled &= isSlow;
+    long leftNs = creditNs - Math.min(commonNs, takenNs.getAsLong());
+    boolean isSmallRise = horizonNs < nowNs && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW;
+    if (Boolean.getBoolean("off") || pressure != LaneStatus.Pressure.SHARDS || !isSmallRise || horizonNs < creditNs) {
+      creditNs = horizonNs;
+    }
   }
 
   private void resizeLogWindow(boolean isSlow, long nowNs) {

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.function.IntPredicate;
+import java.util.TreeSet;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.Loss;
@@ -51,6 +53,15 @@ final class Checker {
   private static final long FEW_ROWS_BYTES = 64 << 20;
 
   private static final long FAR_NS = TimeUnit.MINUTES.toNanos(10);
+
+  /**
+   * Rules at different cuts each sort the same input. So a copy that is this late, and has more to
+   * read, lets all wait for a source that is no more than {@link #TOGETHER_NS} overdue.
+   */
+  private static final long LATE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long TOGETHER_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final boolean OFF = Boolean.getBoolean("off");
 
   private final Home home;
   private final Parts parts;
@@ -157,6 +168,9 @@ final class Checker {
     turn = null;
     long startNs = home.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
+    if (!intake.isAtEnd() && frontiers.commonNs() < home.services.clock().nowNs() - LATE_NS && !OFF) {
+      frontiers.keepRulesTogether(TOGETHER_NS);
+    }
     long[] beforeNs = new long[home.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean full = home.isBackedUp();
@@ -171,6 +185,7 @@ final class Checker {
       home.publisher.flush();
     }
     boolean more = merging || hasWorkLeft;
+    dbg(beforeNs, frontiers, startNs);
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();
@@ -201,6 +216,19 @@ final class Checker {
     }
   }
 
+  long dT, dTurns, dCohorts, dScout, dWait, dBusy, dCpu, dEv, dCut, dStorm;
+  private void dbg(long[] before, Frontiers fr, long startNs) {
+    long now = System.nanoTime();
+    java.util.Set<Long> moved = new java.util.HashSet<>();
+    for (int r = 0; r < before.length; r++) { if (parts.cutNs(r) > before[r]) moved.add(before[r] * 31 + parts.cutNs(r)); if (stormTurns.isInStorm(r)) dStorm++; }
+    if (!moved.isEmpty()) { dTurns++; dCohorts += moved.size(); dScout += scouting.isOut() ? 1 : 0; dWait += fr.overdue().isEmpty() ? 0 : 1; }
+    dBusy += home.context.monotonicNs() - startNs;
+    if (now - dT > 5_000_000_000L) {
+      Shard.LOG.info("DBG copy {} turns {} cohorts {} scout {} overdue {} storm {} busyMs {} cpuMs {} kev {} advMs {} lagMs {} ahead {} spill {}", home.copy.id(), dTurns, dCohorts, dScout, dWait, dStorm, dBusy / 1000000, (home.context.cpuNs() - dCpu) / 1000000, (intake.events() - dEv) / 1000, (leastCutNs() - dCut) / 1000000, (home.services.clock().nowNs() - leastCutNs()) / 1000000, lagNs / 1000000, intake.inbox().spilledBytes() >> 20);
+      dT = now; dTurns = dCohorts = dScout = dWait = dBusy = dStorm = 0; dCpu = home.context.cpuNs(); dEv = intake.events(); dCut = leastCutNs();
+    }
+  }
+
   private void work(Frontiers frontiers, boolean full, long startNs) {
     boolean few = parts.bytes() < FEW_ROWS_BYTES && parts.rows() < FEW_ROWS;
     stormTurns.start();
@@ -212,9 +240,37 @@ final class Checker {
                 && (parts.crowds(engine).isAnyInside() || engine.isBusy());
       }
     }
+    if (parts.isWhole() && !scouting.isOut() && !OFF) {
+      rejoin(parts.whole(), frontiers, few);
+    }
     scouting.endIfOvertaken(parts);
-    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers);
+    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), intake.frontiers());
     hasWorkLeft |= !full && stormTurns.resume(startNs);
+  }
+
+  /**
+   * Gives the rules that trail another window, up to the next cut of any that has work left. Under
+   * a backlog no rule comes to a frontier, where the others would catch up with it.
+   */
+  private void rejoin(Engine engine, Frontiers frontiers, boolean fewRows) {
+    IntPredicate hasWork =
+        rule -> engine.cutNs(rule) < limitNs(rule, frontiers) && !stormTurns.isInStorm(rule);
+    TreeSet<Long> cutsNs = new TreeSet<>();
+    IntStream.range(0, home.program().rules().size())
+        .filter(hasWork)
+        .forEach(rule -> cutsNs.add(engine.cutNs(rule)));
+    IntToLongFunction stopNs =
+        rule -> {
+          Long nextNs = hasWork.test(rule) ? cutsNs.higher(engine.cutNs(rule)) : null;
+          return nextNs == null
+              ? Engine.BEGINNING
+              : Math.min(nextNs, stopNs(engine, rule, frontiers, fewRows));
+        };
+    if (cutsNs.size() > 1) {
+      for (IntToLongFunction stopsNs : home.mishaps.passes(engine, stopNs)) {
+        intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule);
+      }
+    }
   }
 
   /**

@@ -17,6 +17,7 @@ final class Frontiers {
   private final Map<Integer, Wait> waitByRule = new HashMap<>();
   private final Map<String, Long> overdue = new TreeMap<>();
   private long commonNs = Long.MAX_VALUE;
+  private long leadersNs = Long.MAX_VALUE;
 
   Frontiers(Program program, Collection<LaneInput> lanes) {
     for (LaneInput lane : lanes) {
@@ -51,9 +52,16 @@ final class Frontiers {
     return overdue;
   }
 
+  /** Holds every rule back to the frontier of any that waits, if that is no more than so far. */
+  void keepRulesTogether(long mostNs) {
+    for (Wait wait : waitByRule.values()) {
+      leadersNs = commonNs - wait.frontierNs <= mostNs ? Math.min(leadersNs, wait.frontierNs) : leadersNs;
+    }
+  }
+
   long ofRule(int rule) {
     Wait wait = waitOf(rule);
-    return wait == null ? commonNs : wait.frontierNs;
+    return Math.min(leadersNs, wait == null ? commonNs : wait.frontierNs);
   }
 
   @Nullable Wait waitOf(int rule) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -22,7 +24,7 @@ import java.util.Objects;
  * The bindings under it are then not replayed, and their failures are suspects. Each that lives or
  * has an event meanwhile is <em>marked</em>, and stays untried until it has ended in every order.
  *
- * <p>All of this changes only at whole seconds of the trace, where stretches are made to end. So it
+ * <p>All of this changes only at whole ticks of the trace's time, where stretches are made to end. So it
  * does not depend on where else an engine pauses.
  */
 final class BusyParents {
@@ -30,6 +32,8 @@ final class BusyParents {
   static final int MOST_RACES = 4;
 
   private static final long SECOND_NS = 1_000_000_000;
+  private static final long TICK_NS = SECOND_NS / 20;
+  private static final byte[] NO_TALLY = new byte[Integer.BYTES + Long.BYTES];
   private static final long BUSY_NS = 10 * SECOND_NS;
 
   /** The value of a mark whose binding has ended, though an event that races with that may come. */
@@ -37,7 +41,19 @@ final class BusyParents {
 
   private record Race(Binding parent, long timeNs) {}
 
-  /** Holds each parent's races in the present second, and until when it is busy or else 0. */
+  /** A parent's races in the present second, and until when it is busy or else 0. */
+  private record Tally(int races, long busyUntilNs) {
+    Tally withRace() {
+      return new Tally(races + 1, busyUntilNs);
+    }
+
+    long dueNs(long nowNs) {
+      boolean becomesBusy = races > MOST_RACES && busyUntilNs == 0;
+      return races == 0 ? busyUntilNs : endOf(becomesBusy ? TICK_NS : SECOND_NS, nowNs);
+    }
+  }
+
+  /** Holds a {@link Tally} for each parent that has either. */
   final BindingMap parents;
 
   /** Holds the true time by which each marked binding had last been started or renewed. */
@@ -54,8 +70,8 @@ final class BusyParents {
     this.marks = new SpillingMap(room, engine.program(), partMasks, engine.spillSpace());
   }
 
-  private static long endOfSecondNs(long timeNs) {
-    return Times.plus(timeNs, Math.floorMod(-timeNs, SECOND_NS));
+  private static long endOf(long periodNs, long timeNs) {
+    return Times.plus(timeNs, Math.floorMod(-timeNs, periodNs));
   }
 
   long size() {
@@ -63,8 +79,7 @@ final class BusyParents {
   }
 
   boolean isBusy(Binding parent) {
-    byte[] value = parents.get(parent);
-    return value != null && ByteBuffer.wrap(value).getLong(Integer.BYTES) != 0;
+    return parents.size() > 0 && tally(parent).busyUntilNs != 0;
   }
 
   /** Whether a binding is marked, or is under a parent that is busy or marked. */
@@ -85,15 +100,13 @@ final class BusyParents {
   void reach(long cutNs) {
     found.clear();
     for (Binding parent; (parent = parents.firstDueBy(cutNs)) != null; ) {
-      ByteBuffer value = ByteBuffer.wrap(Objects.requireNonNull(parents.get(parent)));
-      boolean hasTooMany = value.getInt() > MOST_RACES;
-      long busyUntilNs = value.getLong();
-      if (hasTooMany && busyUntilNs == 0) {
+      Tally tally = tally(parent);
+      if (tally.races > MOST_RACES && tally.busyUntilNs == 0) {
         markChildren(parent, cutNs);
       }
-      busyUntilNs = hasTooMany ? cutNs + BUSY_NS : busyUntilNs;
-      if (busyUntilNs > cutNs) {
-        put(parent, 0, busyUntilNs, busyUntilNs);
+      long untilNs = tally.races > MOST_RACES ? endOf(SECOND_NS, cutNs) + BUSY_NS : tally.busyUntilNs;
+      if (untilNs > cutNs) {
+        put(parent, new Tally(0, untilNs), cutNs);
       } else {
         parents.remove(parent);
       }
@@ -122,16 +135,21 @@ final class BusyParents {
         });
   }
 
-  private void put(Binding parent, int count, long busyUntilNs, long dueNs) {
-    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
-    parents.put(parent, value.putInt(count).putLong(busyUntilNs).array(), dueNs);
+  private Tally tally(Binding parent) {
+    ByteBuffer value = ByteBuffer.wrap(Objects.requireNonNullElse(parents.get(parent), NO_TALLY));
+    return new Tally(value.getInt(), value.getLong());
+  }
+
+  private void put(Binding parent, Tally tally, long nowNs) {
+    ByteBuffer value = ByteBuffer.allocate(NO_TALLY.length).putInt(tally.races);
+    parents.put(parent, value.putLong(tally.busyUntilNs).array(), tally.dueNs(nowNs));
   }
 
   private void mark(Binding child, long lastNs, long nowNs) {
     long overNs =
         lastNs == ENDED ? nowNs + 2 * Protocol.MAX_ERROR_NS : races.endings(nowNs).overNs(lastNs);
     marks.put(
-        child, ByteBuffer.allocate(Long.BYTES).putLong(lastNs).array(), endOfSecondNs(overNs));
+        child, ByteBuffer.allocate(Long.BYTES).putLong(lastNs).array(), endOf(SECOND_NS, overNs));
     races.raced.remove(child);
   }
 
@@ -142,19 +160,21 @@ final class BusyParents {
 
   /** How far the stretch may go, given the time of its first event. */
   long limitNs(long firstNs) {
-    return size() == 0 && found.isEmpty()
-        ? Long.MAX_VALUE
-        : Math.min(endOfSecondNs(firstNs), Math.min(parents.firstDueNs(), marks.firstDueNs()));
+    long limitNs = size() == 0 && found.isEmpty() ? Long.MAX_VALUE : endOf(SECOND_NS, firstNs);
+    Map<Binding, Tally> tallies = new HashMap<>();
+    for (Race race : found) {
+      Tally tally = tallies.computeIfAbsent(race.parent, this::tally).withRace();
+      tallies.put(race.parent, tally);
+      limitNs = Math.min(limitNs, tally.dueNs(race.timeNs));
+    }
+    return Math.min(limitNs, Math.min(parents.firstDueNs(), marks.firstDueNs()));
   }
 
   /** Counts the races of a stretch whose end is certain. */
   void admit(long cutNs, long untilNs) {
     for (Race race : found) {
       if (race.timeNs <= untilNs) {
-        byte[] old = parents.get(race.parent);
-        int count = old == null ? 0 : ByteBuffer.wrap(old).getInt();
-        long busyUntilNs = old == null ? 0 : ByteBuffer.wrap(old).getLong(Integer.BYTES);
-        put(race.parent, count + 1, busyUntilNs, endOfSecondNs(race.timeNs));
+        put(race.parent, tally(race.parent).withRace(), race.timeNs);
       }
     }
     found.clear();

@@ -266,7 +266,7 @@ final class Margins {
     List<Integer> racers = mayRace ? unordered(index, _ -> true, Integer.MAX_VALUE) : List.of();
     return !racers.isEmpty()
         && racers.add(index)
-        && inSomeOrder(racers, index, met, _ -> frame.overflowed());
+        && inSomeOrder(racers, index, met, _ -> false, _ -> frame.overflowed());
   }
 
   /** The same for an instance's deadline. */
@@ -276,7 +276,7 @@ final class Margins {
         IntStream.range(firstFrom(due.deadlineNs() + 1), firstFrom(lastNs + reachNs + 1));
     List<Integer> racers =
         later.filter(i -> slice.get(i).span().firstNs() <= lastNs).boxed().toList();
-    return due.isLive() && inSomeOrder(racers, 0, due, _ -> frame.overflowed());
+    return due.isLive() && inSomeOrder(racers, 0, due, _ -> false, _ -> frame.overflowed());
   }
 
   /**
@@ -292,6 +292,7 @@ final class Margins {
         || !steps.commutation.isSum(event.trigger(), before.stateMet())) {
       return false;
     }
+    InstanceState met = after.own();
     // Far from the limit, one look at twice as many events serves for half of them.
     int end = firstFrom(event.span().lastNs() + reachNs + 1);
     int clearEnd = clearEnds.getOrDefault(before.own().keyAt(index), 0);
@@ -300,7 +301,8 @@ final class Margins {
         || !inSomeOrder(
             IntStream.range(index, far).boxed().toList(),
             index + 1,
-            after.own(),
+            met,
+            i -> i > index && !slice.get(i).isLost() && fails(line(slice.get(i), met, new long[0], 0)),
             line -> fails(line) || frame.overflowed())) {
       clearEnds.put(after.own().keyAt(index + 1), far);
       return false;
@@ -315,16 +317,17 @@ final class Margins {
         after = next;
       }
     }
-    return added.size() > 1 && inSomeOrder(added, end, after.own(), Margins::fails);
+    return added.size() > 1 && inSomeOrder(added, end, after.own(), _ -> false, Margins::fails);
   }
 
   /**
    * Whether one of some events may have an outcome, after any of the sums among the others.
    *
    * @param firstLater the instance has the amounts of the events before this one
+   * @param isRefused picks those that are taken to add nothing, whose outcome is not to fail
    */
   private boolean inSomeOrder(
-      List<Integer> events, int firstLater, InstanceState met, Predicate<@Nullable Line> outcome) {
+      List<Integer> events, int firstLater, InstanceState met, IntPredicate isRefused, Predicate<@Nullable Line> outcome) {
     // This box holds the totals themselves, which may fit where their differences do not.
     met.load(frame, declared);
     long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();
@@ -333,10 +336,13 @@ final class Margins {
     Box all = new Box(totals, totals.clone());
     try {
       events.stream()
-          .filter(i -> addsSomething(i, met))
+          .filter(i -> addsSomething(i, met) && !isRefused.test(i))
           .forEach(i -> all.include(amounts(i, met), i < firstLater ? -1 : 1));
       return events.stream()
           .anyMatch(i -> {
+            if (isRefused.test(i)) {
+              return atAnyCorner(slice.get(i), zero, new long[0], all, line -> !fails(line));
+            }
             Box box = addsSomething(i, met) ? all.without(amounts(i, met)) : all;
             return steps.commutation.mayFreezeUntried(slice.get(i).trigger())
                 && !slice.get(i).isLost()

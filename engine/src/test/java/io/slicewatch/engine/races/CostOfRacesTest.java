@@ -96,8 +96,8 @@ final class CostOfRacesTest {
 
   @Test
   void aRuleWithManyRacesHoldsUpNoOther() {
-    raceOverBusyChildren(300);
-    emit(500, "desk", "alarm", "other", "");
+    raceOverChildren();
+    emit(1500, "desk", "alarm", "other", "");
     List<Long> cutsNs = new ArrayList<>();
 
     RacingShards run =
@@ -105,10 +105,10 @@ final class CostOfRacesTest {
             FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }",
             60_000);
     run.inTurns(
-            1000, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
+            200, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
         .whole();
 
-    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(500)).hasSizeGreaterThan(10);
+    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(1500)).hasSizeGreaterThan(10);
     assertThat(cutsNs.getLast()).isGreaterThan(at(50_000));
   }
 
@@ -166,14 +166,14 @@ final class CostOfRacesTest {
         .containsExactlyInAnyOrder("call9 false", "late true");
   }
 
-  private void raceOverBusyChildren(int children) {
-    events.clear();
-    for (int i = 0; i < 2000; i++) {
-      emit(i / 2, "shop", "open", "parent", "j" + i % children);
+  /** No one of these parents has enough races to be busy. */
+  private void raceOverChildren() {
+    for (int i = 0; i < 20_000; i++) {
+      emit(0, "shop", "open", "parent" + i % 100, "j" + i);
     }
     for (int i = 0; i < 400; i++) {
-      emit(5L * i, "bank", "freeze", "parent", "");
-      emit(5L * i + 1, "desk", "thaw", "parent", "");
+      emit(5L * i + 10, "bank", "freeze", "parent" + i % 100, "");
+      emit(5L * i + 11, "desk", "thaw", "parent" + i % 100, "");
     }
   }
 
