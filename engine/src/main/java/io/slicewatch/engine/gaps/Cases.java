@@ -364,6 +364,8 @@ final class Cases {
     doubt.reviewNs = Value.later(timeNs, Marker.GRACE_NS);
     if (!doubt.isSettling(timeNs) && isExactAndFinished(doubt, timeNs)) {
       table.remove(doubt.binding);
+    } else if (doubt.isSettling(timeNs) && doubt.row().isLive() && doubt.agreesWithRows()) {
+      put(doubt, Math.min(dueNs(doubt), doubt.settledNs()));
     } else {
       // Whether it could be worked out again can be asked only once the rows have caught up.
       put(doubt, doubt.agreesWithRows() || doubt.hasNoPlainInstance() ? timeNs : dueNs(doubt));
@@ -440,7 +442,7 @@ final class Cases {
     Binding above = child.row().state() == World.ABSENT ? caseAbove(child.binding) : null;
     Case parent = above == null ? null : get(above);
     return parent != null
-        && child.drops.equals(parent.drops)
+        && (child.drops.isEmpty() || !parent.drops.isEmpty())
         && child.straying.latestNs() <= parent.straying.latestNs()
         && (!child.straying.hasRaced() || parent.straying.hasRaced())
         && (!child.hasInexactTimes || parent.hasInexactTimes)
