@@ -35,17 +35,15 @@ final class EventRow {
   }
 
   /** Returns the early bound, given what its column has. */
-  static int earlyNs(byte[] bytes, int row, int flags, long packed) {
+  static int earlyNs(byte[] bytes, int row, int flags, int packed) {
     return (flags & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) packed)
+        ? PackedBounds.unpack(packed)
         : (int) (longAt(bytes, row) >>> 32);
   }
 
   /** Returns the late bound, given what its column has. */
-  static int lateNs(byte[] bytes, int row, int flags, long packed) {
-    return (flags & Batch.ODD_BOUNDS) == 0
-        ? PackedBounds.unpack((int) packed)
-        : (int) longAt(bytes, row);
+  static int lateNs(byte[] bytes, int row, int flags, int packed) {
+    return (flags & Batch.ODD_BOUNDS) == 0 ? PackedBounds.unpack(packed) : (int) longAt(bytes, row);
   }
 
   /** Gives the event that was last added to a block its bounds, and all else that its row has. */
