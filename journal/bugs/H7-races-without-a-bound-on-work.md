@@ -1,6 +1,6 @@
 # H7: races had no bound on their work
 
-State: partly fixed
+State: fixed
 
 **Found by** models, with a seeded search, under load and by trying the documented limits.
 
@@ -23,5 +23,7 @@ clear what the hearing has picked. And a hearing is dropped if gaps have come to
 
 **Cost.** An adjourned rule holds a copy of its window, and its window is sorted again in each turn.
 
-**Left.** Only speed. Children that have events of their own are each replayed with all of their parent's, so the work is their product. That rule falls behind, and in the end slows intake. Sharing the moves between two of a child's own events
-would end that, and was not attempted. `CostOfRacesTest.aParentsRacesAreNotReplayedForEachBusyChild` is the known bug. Listing a racing parent's children, and storing what they have come to, is still one turn.
+**Children with events of their own** were each replayed with all of their parent's. A parent with many races is now [busy](../busy-parents.md), and its children are marked instead. `BusyParentsTest` counts the steps,
+and takes the place of the known bug's test, which compared CPU times. `CostOfRacesTest.aRuleWithManyRacesHoldsUpNoOther` needs a dear rule, so it now has a hundred parents that are not busy.
+
+Listing a racing parent's children, and storing what they have come to, is still one turn.

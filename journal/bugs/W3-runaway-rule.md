@@ -24,6 +24,8 @@ the rule is probably interrupted there before it settles on short steps.
 
 `WaitingVerdictsTest` demanded every verdict of a runaway up to its removal. It now replaces the rule in place of removing it, and demands the same.
 
-**Left.** Rules have no shares of CPU, and none is suspended. A runaway that nobody removes slows intake for all once it is 30 s behind, and holds up its shards' checkpoints.
+A runaway that nobody removes is now [suspended](../shares.md), and never slows intake.
+
+**Left.** Until then it holds up its shards' checkpoints.
 On cores that other work had filled, two runs of three on real nodes went worse. In one, another team's post met backpressure 5 s into the runaway, and its retry was accepted. In the other, four of five
 alerts were over 6 s late. No alert was lost, and three runs on quieter cores passed. The cause was not found.

@@ -41,7 +41,7 @@ final class Admission {
 
   /**
    * Each rise of the credit costs a reply and a frame for every source that waits. So while shards
-   * are behind, it rises only by this part of what they have left, or more.
+   * are behind, it rises only by this part of what they have left, or once in a window.
    */
   private static final int RISES_IN_A_WINDOW = 3;
 
@@ -56,6 +56,7 @@ final class Admission {
   private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
   private long creditNs;
+  private long creditedNs;
   private long logWindowNs = SHARD_WINDOW_NS;
   private long halvedNs;
   private long updatedNs;
@@ -139,9 +140,16 @@ final class Admission {
     }
     hasStalled &= isSlow;
     long leftNs = creditNs - Math.min(commonNs, takenNs.getAsLong());
-    boolean isSmallRise = horizonNs < nowNs && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW;
-    if (Boolean.getBoolean("off") || pressure != LaneStatus.Pressure.SHARDS || !isSmallRise || horizonNs < creditNs) {
+    boolean isSmallRise =
+        horizonNs < nowNs
+            && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW
+            && nowNs - creditedNs < SHARD_WINDOW_NS;
+    if (Boolean.getBoolean("off")
+        || pressure != LaneStatus.Pressure.SHARDS
+        || !isSmallRise
+        || horizonNs < creditNs) {
       creditNs = horizonNs;
+      creditedNs = nowNs;
     }
   }
 

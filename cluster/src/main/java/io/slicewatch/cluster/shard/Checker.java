@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.function.IntPredicate;
-import java.util.TreeSet;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.Loss;
@@ -23,8 +21,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,9 @@ final class Checker {
     turn = null;
     long startNs = home.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
-    if (!intake.isAtEnd() && frontiers.commonNs() < home.services.clock().nowNs() - LATE_NS && !OFF) {
+    if (!intake.isAtEnd()
+        && frontiers.commonNs() < home.services.clock().nowNs() - LATE_NS
+        && !OFF) {
       frontiers.keepRulesTogether(TOGETHER_NS);
     }
     long[] beforeNs = new long[home.program().rules().size()];
@@ -217,15 +219,42 @@ final class Checker {
   }
 
   long dT, dTurns, dCohorts, dScout, dWait, dBusy, dCpu, dEv, dCut, dStorm;
+
   private void dbg(long[] before, Frontiers fr, long startNs) {
     long now = System.nanoTime();
     java.util.Set<Long> moved = new java.util.HashSet<>();
-    for (int r = 0; r < before.length; r++) { if (parts.cutNs(r) > before[r]) moved.add(before[r] * 31 + parts.cutNs(r)); if (stormTurns.isInStorm(r)) dStorm++; }
-    if (!moved.isEmpty()) { dTurns++; dCohorts += moved.size(); dScout += scouting.isOut() ? 1 : 0; dWait += fr.overdue().isEmpty() ? 0 : 1; }
+    for (int r = 0; r < before.length; r++) {
+      if (parts.cutNs(r) > before[r]) moved.add(before[r] * 31 + parts.cutNs(r));
+      if (stormTurns.isInStorm(r)) dStorm++;
+    }
+    if (!moved.isEmpty()) {
+      dTurns++;
+      dCohorts += moved.size();
+      dScout += scouting.isOut() ? 1 : 0;
+      dWait += fr.overdue().isEmpty() ? 0 : 1;
+    }
     dBusy += home.context.monotonicNs() - startNs;
     if (now - dT > 5_000_000_000L) {
-      Shard.LOG.info("DBG copy {} turns {} cohorts {} scout {} overdue {} storm {} busyMs {} cpuMs {} kev {} advMs {} lagMs {} ahead {} spill {}", home.copy.id(), dTurns, dCohorts, dScout, dWait, dStorm, dBusy / 1000000, (home.context.cpuNs() - dCpu) / 1000000, (intake.events() - dEv) / 1000, (leastCutNs() - dCut) / 1000000, (home.services.clock().nowNs() - leastCutNs()) / 1000000, lagNs / 1000000, intake.inbox().spilledBytes() >> 20);
-      dT = now; dTurns = dCohorts = dScout = dWait = dBusy = dStorm = 0; dCpu = home.context.cpuNs(); dEv = intake.events(); dCut = leastCutNs();
+      Shard.LOG.info(
+          "DBG copy {} turns {} cohorts {} scout {} overdue {} storm {} busyMs {} cpuMs {} kev {} advMs {} lagMs {} ahead {} spill {}",
+          home.copy.id(),
+          dTurns,
+          dCohorts,
+          dScout,
+          dWait,
+          dStorm,
+          dBusy / 1000000,
+          (home.context.cpuNs() - dCpu) / 1000000,
+          (intake.events() - dEv) / 1000,
+          (leastCutNs() - dCut) / 1000000,
+          (home.services.clock().nowNs() - leastCutNs()) / 1000000,
+          lagNs / 1000000,
+          intake.inbox().spilledBytes() >> 20);
+      dT = now;
+      dTurns = dCohorts = dScout = dWait = dBusy = dStorm = 0;
+      dCpu = home.context.cpuNs();
+      dEv = intake.events();
+      dCut = leastCutNs();
     }
   }
 

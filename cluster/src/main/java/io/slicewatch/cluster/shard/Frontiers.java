@@ -55,7 +55,8 @@ final class Frontiers {
   /** Holds every rule back to the frontier of any that waits, if that is no more than so far. */
   void keepRulesTogether(long mostNs) {
     for (Wait wait : waitByRule.values()) {
-      leadersNs = commonNs - wait.frontierNs <= mostNs ? Math.min(leadersNs, wait.frontierNs) : leadersNs;
+      leadersNs =
+          commonNs - wait.frontierNs <= mostNs ? Math.min(leadersNs, wait.frontierNs) : leadersNs;
     }
   }
 

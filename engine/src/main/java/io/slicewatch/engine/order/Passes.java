@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +68,8 @@ final class Passes {
 
   private static final int LARGE_WINDOW_SHARES = 2;
 
-  /** Held while a large window is sorted and applied, so that a process has one at a time. */
-  private static final Object LARGE_WINDOW = new Object();
+  /** A window that fills the memory must settle this part of its events, or it is a crowd. */
+  private static final int LEAST_SETTLED_PARTS = 4;
 
   private final Sources sources;
   private final HeldEvents held;
@@ -216,13 +217,16 @@ final class Passes {
         && view.weight(afterNs, untilNs, 1) / LARGE_WINDOW_SHARES > windowBytes;
   }
 
-  private <T> T inLargeWindow(TraceSink sink, Supplier<T> work) {
-    synchronized (LARGE_WINDOW) {
-      T result = work.get();
-      dropArrays();
-      Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
-      return result;
-    }
+  private <T> T inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
+    return LargeWindows.run(
+        bytes,
+        crowdBytes,
+        () -> {
+          T result = work.get();
+          dropArrays();
+          Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
+          return result;
+        });
   }
 
   private Outcome tryWindow(TraceSink sink, Cohort cohort, BitSet rules, HeldView view) {
@@ -243,7 +247,7 @@ final class Passes {
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null
         && !(lookahead.isIdle() && view.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
-      return tryWithRaces(sink, lookahead, cohort, rules, view, untilNs);
+      return tryWithRaces(sink, lookahead, cohort, rules, view, lengthened(view, cohort, untilNs));
     }
     Supplier<Outcome> work =
         () -> {
@@ -253,7 +257,9 @@ final class Passes {
               ? Went.ON
               : Went.TO_A_STOP;
         };
-    return isLarge(view, cutNs, untilNs) ? inLargeWindow(sink, work) : work.get();
+    return isLarge(view, cutNs, untilNs)
+        ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work)
+        : work.get();
   }
 
   private void applyWindow(TraceSink sink, BitSet rules, HeldView view, long cutNs, long untilNs) {
@@ -267,6 +273,30 @@ final class Passes {
       apply(sink, rules, cutNs, untilNs);
     }
     held.unload(cutNs, untilNs);
+  }
+
+  /**
+   * Makes a window at least as long as its surroundings, which are work too and settle nothing. It
+   * does not become large by that.
+   */
+  private long lengthened(HeldView view, Cohort cohort, long untilNs) {
+    long afterNs = view.lookBackNs(cohort.cutNs());
+    long beyondNs = 2 * view.bounds(untilNs, untilNs).spanNs();
+    long wantedNs = Times.plus(cohort.cutNs(), cohort.cutNs() - afterNs + beyondNs);
+    LongPredicate isSmall = ns -> !isLarge(view, afterNs, Times.plus(ns, beyondNs));
+    long endNs = Math.clamp(wantedNs, untilNs, Math.max(untilNs, cohort.stopNs()));
+    return endNs > untilNs && isSmall.test(untilNs)
+        ? HeldView.lastTime(untilNs, endNs, isSmall)
+        : endNs;
+  }
+
+  /** Whether so little would be settled that the same events would be sorted many times over. */
+  private boolean settlesLittle(HeldView view, long afterNs, long cutNs, long horizonNs) {
+    long settledNs = Times.plus(horizonNs, -view.bounds(horizonNs, horizonNs).lateNs());
+    long lastNs = view.lookOnNs(horizonNs);
+    return view.weight(afterNs, lastNs, crowdSharers) > crowdBytes / 2
+        && view.weight(cutNs, Math.max(cutNs, settledNs), 1)
+            < view.weight(afterNs, lastNs, 1) / LEAST_SETTLED_PARTS;
   }
 
   /** Shows a stretch and its surroundings to the lookahead, and applies as much as that allows. */
@@ -286,7 +316,8 @@ final class Passes {
       long horizonNs =
           HeldView.lastTime(cutNs, wantedNs, ns -> !isCrowd(view, afterNs, view.lookOnNs(ns)));
       long lastNs = view.lookOnNs(horizonNs);
-      if (horizonNs == cutNs) {
+      if (horizonNs == cutNs
+          || (horizonNs < wantedNs && settlesLittle(view, afterNs, cutNs, horizonNs))) {
         return new Crowded(afterNs, view.lookOnNs(wantedNs));
       } else if (!view.load(afterNs, lastNs)) {
         return Went.TO_A_STOP;
@@ -294,10 +325,29 @@ final class Passes {
       // Surroundings that are many windows long are sorted once for as much as they settle.
       boolean isLarge = isLarge(view, afterNs, lastNs);
       long endNs = Math.min(horizonNs, isLarge ? cohort.stopNs() : stopNs);
+      if (isLarge)
+        System.err.println(
+            "DBGP back "
+                + (cutNs - afterNs) / 1000000
+                + " end "
+                + (endNs - cutNs) / 1000000
+                + " hor "
+                + (horizonNs - cutNs) / 1000000
+                + " want "
+                + (wantedNs - cutNs) / 1000000
+                + " last "
+                + (lastNs - cutNs) / 1000000
+                + " MB "
+                + (view.weight(afterNs, lastNs, 1) >> 20)
+                + " "
+                + view.bounds(cutNs, cutNs));
       Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
       Pass pass = new FilteredPass(this, sink, view, window, extent);
       Supplier<Long> work = () -> take(sink.filter(), pass, rules);
-      long untilNs = isLarge ? inLargeWindow(sink, work) : work.get();
+      long untilNs =
+          isLarge
+              ? inLargeWindow(sink, view.weight(afterNs, lastNs, crowdSharers), work)
+              : work.get();
       aheadNs *= isLarge ? 2 : AHEAD_GROWTH;
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs();
       if (awaitsInput) {

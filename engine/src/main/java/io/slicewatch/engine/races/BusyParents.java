@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -13,7 +11,9 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -24,8 +24,8 @@ import java.util.Objects;
  * The bindings under it are then not replayed, and their failures are suspects. Each that lives or
  * has an event meanwhile is <em>marked</em>, and stays untried until it has ended in every order.
  *
- * <p>All of this changes only at whole ticks of the trace's time, where stretches are made to end. So it
- * does not depend on where else an engine pauses.
+ * <p>All of this changes only at whole ticks of the trace's time, where stretches are made to end.
+ * So it does not depend on where else an engine pauses.
  */
 final class BusyParents {
   /** A race is an event that may have come before the parent's previous one, to some effect. */
@@ -104,7 +104,8 @@ final class BusyParents {
       if (tally.races > MOST_RACES && tally.busyUntilNs == 0) {
         markChildren(parent, cutNs);
       }
-      long untilNs = tally.races > MOST_RACES ? endOf(SECOND_NS, cutNs) + BUSY_NS : tally.busyUntilNs;
+      long untilNs =
+          tally.races > MOST_RACES ? endOf(SECOND_NS, cutNs) + BUSY_NS : tally.busyUntilNs;
       if (untilNs > cutNs) {
         put(parent, new Tally(0, untilNs), cutNs);
       } else {

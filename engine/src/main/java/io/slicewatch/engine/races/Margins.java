@@ -302,7 +302,10 @@ final class Margins {
             IntStream.range(index, far).boxed().toList(),
             index + 1,
             met,
-            i -> i > index && !slice.get(i).isLost() && fails(line(slice.get(i), met, new long[0], 0)),
+            i ->
+                i > index
+                    && !slice.get(i).isLost()
+                    && fails(line(slice.get(i), met, new long[0], 0)),
             line -> fails(line) || frame.overflowed())) {
       clearEnds.put(after.own().keyAt(index + 1), far);
       return false;
@@ -327,7 +330,11 @@ final class Margins {
    * @param isRefused picks those that are taken to add nothing, whose outcome is not to fail
    */
   private boolean inSomeOrder(
-      List<Integer> events, int firstLater, InstanceState met, IntPredicate isRefused, Predicate<@Nullable Line> outcome) {
+      List<Integer> events,
+      int firstLater,
+      InstanceState met,
+      IntPredicate isRefused,
+      Predicate<@Nullable Line> outcome) {
     // This box holds the totals themselves, which may fit where their differences do not.
     met.load(frame, declared);
     long[] totals = IntStream.range(0, declared.count()).mapToLong(frame::number).toArray();

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.wire.Reply;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +75,22 @@ class AdmissionTest implements Log {
     assertThat(load.admission.horizonNs()).isGreaterThan(nowNs);
   }
 
+  @Test
+  void whileShardsAreBehindCreditRisesSeldomAndNeverLeavesThemIdle() {
+    Load load = new Load();
+    load.play(100, 0.5);
+    load.play(200, 3);
+    long fromNs = load.takenNs;
+    Set<Long> credits = new HashSet<>();
+    for (int tick = 0; tick < 300; tick++) {
+      load.play(1, 3);
+      credits.add(load.frontierNs);
+    }
+
+    assertThat(credits).hasSizeLessThan(30);
+    assertThat(load.takenNs - fromNs).isGreaterThan(9_900_000_000L);
+  }
+
   /** Sources that send all that they may, and shards that take so many bytes a second. */
   private final class Load {
     static final long CAPACITY = 20 << 20;
@@ -88,7 +106,7 @@ class AdmissionTest implements Log {
       for (int i = 0; i < ticks; i++) {
         nowNs += SECOND / 10;
         admission.update(state, writtenBytes, nowNs);
-        long nextNs = Math.clamp(admission.horizonNs(), frontierNs, nowNs);
+        long nextNs = Math.clamp(admission.creditNs(nowNs), frontierNs, nowNs);
         writtenBytes += (long) ((double) (nextNs - frontierNs) * bytesPerNs);
         frontierNs = nextNs;
         state.frontier(new LaneFrontier(frontierNs, Map.of(), 0, 0));
