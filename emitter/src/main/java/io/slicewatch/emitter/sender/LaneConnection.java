@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
@@ -63,6 +64,7 @@ final class LaneConnection implements Platform.Listener {
   private String address = "";
   private int failedAttempts;
   private int slownessFactor = LEAST_SLOWNESS;
+  private final QueuedReadings queue = new QueuedReadings();
   private boolean awaitsTime;
   private boolean awaitsReply;
   private long awaitingSinceNs;
@@ -137,6 +139,7 @@ final class LaneConnection implements Platform.Listener {
   void send(byte[] payload, int length, boolean wantsReply) {
     if (socket != null) {
       socket.send(payload, 0, length);
+      queue.sent(length, platform.monotonicNs());
       if (wantsReply) {
         expectReply();
       }
@@ -301,16 +304,24 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  private void observe(ClockReading reading) {
+    if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())) {
+      sender.readings().heard();
+    } else {
+      sender.observe(reading);
+    }
+  }
+
   private void dispatch(Reply reply) {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
-      sender.observe(ack.clock());
+      observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;
       sender.observe(welcome.clock());
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
-      sender.observe(time.clock());
+      observe(time.clock());
     } else if (reply instanceof Reply.AskTime ask) {
       tellTime(ask);
     } else if (reply instanceof Reply.Move move) {
