@@ -57,10 +57,5 @@ with tempfile.TemporaryDirectory() as folder:
             print(f"{rate / 1000:.0f}k lag {now[1].get('lag_ms', 0) / 1000:.0f}", *cores)
             before = now
         print("accepted", before[1].get("accepted", 0))
-        import re, collections
-        for t, rows in sorted(((k, list(g)) for k, g in __import__("itertools").groupby(sorted(
-                (l[11:18], re.findall(r"[a-zA-Z]+ (-?\d+)", l.split("DBG")[1])) for p in glob.glob(f"{folder}/*.log") for l in open(p) if "DBG" in l), lambda x: x[0])))[-7:]:
-            c = [[int(x) for x in r] for _, r in rows]
-            print(t, "n", len(c), *(f"{n} {sum(r[i] for r in c)}" for i, n in ((1, "turn"), (2, "coh"), (3, "sct"), (4, "ovd"), (5, "stm"), (7, "cpu"), (8, "kev"))), "lag", min(r[10] for r in c) // 1000, max(r[10] for r in c) // 1000, "spl", max(r[12] for r in c))
     finally:
         os.killpg(run.pid, signal.SIGKILL)

@@ -453,7 +453,7 @@ final class ClusterClient {
     if (login != null) {
       return () -> {};
     }
-    return path.equals(DestinationsCommand.ADD)
+    return path.equals(DestinationsCommand.ADD) || path.equals(BackupCommands.PATH)
         ? nodesUser.admitForSecrets(address)
         : nodesUser.admit(address);
   }

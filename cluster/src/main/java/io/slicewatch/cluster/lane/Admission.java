@@ -144,8 +144,7 @@ final class Admission {
         horizonNs < nowNs
             && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW
             && nowNs - creditedNs < SHARD_WINDOW_NS;
-    if (Boolean.getBoolean("off")
-        || pressure != LaneStatus.Pressure.SHARDS
+    if (pressure != LaneStatus.Pressure.SHARDS
         || !isSmallRise
         || horizonNs < creditNs) {
       creditNs = horizonNs;

@@ -325,22 +325,6 @@ final class Passes {
       // Surroundings that are many windows long are sorted once for as much as they settle.
       boolean isLarge = isLarge(view, afterNs, lastNs);
       long endNs = Math.min(horizonNs, isLarge ? cohort.stopNs() : stopNs);
-      if (isLarge)
-        System.err.println(
-            "DBGP back "
-                + (cutNs - afterNs) / 1000000
-                + " end "
-                + (endNs - cutNs) / 1000000
-                + " hor "
-                + (horizonNs - cutNs) / 1000000
-                + " want "
-                + (wantedNs - cutNs) / 1000000
-                + " last "
-                + (lastNs - cutNs) / 1000000
-                + " MB "
-                + (view.weight(afterNs, lastNs, 1) >> 20)
-                + " "
-                + view.bounds(cutNs, cutNs));
       Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
       Pass pass = new FilteredPass(this, sink, view, window, extent);
       Supplier<Long> work = () -> take(sink.filter(), pass, rules);

@@ -3,8 +3,11 @@ package io.slicewatch.server.net;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 
 /**
  * Shares out the file descriptors that connections may use.
@@ -13,17 +16,22 @@ import java.util.concurrent.atomic.AtomicInteger;
  * oldest connection that is neither an emitter's nor a peer's is closed. So connections that say
  * nothing, however many, keep nobody else out. Sources cannot have all of the clients' either, so a
  * node that they have filled still answers {@code status}, a node that joins, and the directory.
+ *
+ * <p>Standby connections get only what nothing else needs, and are closed as others come.
  */
 final class Seats {
   private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
 
   private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
+  private final Map<Integer, Integer> standbys = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
   private final long maxSources;
+  private final long maxWithStandbys;
+  private final long standbysGiveWay;
   private volatile long fullUntilNs = System.nanoTime();
 
   Seats(long openFileLimit) {
@@ -32,6 +40,8 @@ final class Seats {
     // Closing takes a moment, so it starts a little early.
     crowded = maxClients - Math.min(openFileLimit / 8, 100);
     maxSources = crowded - Math.min(openFileLimit / 16, 400);
+    maxWithStandbys = maxSources - openFileLimit / 20;
+    standbysGiveWay = maxWithStandbys + openFileLimit / 200;
   }
 
   boolean isFull() {
@@ -62,9 +72,17 @@ final class Seats {
     return taken.get() <= maxClients;
   }
 
-  /** Counts a connection as one to a lane until it closes, unless there are too many of those. */
-  boolean takeForLane(Channel channel) {
-    boolean room = sources.incrementAndGet() <= maxSources;
+  /**
+   * Counts a connection as one to a lane until it closes, unless there are too many of those.
+   *
+   * @param isPromoted whether the standby connections with a lane number have become that lane's
+   */
+  boolean takeForLane(Channel channel, IntPredicate isPromoted) {
+    int promoted =
+        standbys.entrySet().stream()
+            .mapToInt(lane -> isPromoted.test(lane.getKey()) ? lane.getValue() : 0)
+            .sum();
+    boolean room = sources.incrementAndGet() + promoted <= maxSources;
     if (room) {
       Sockets.when(channel.closeFuture(), _ -> sources.decrementAndGet());
     } else {
@@ -72,6 +90,22 @@ final class Seats {
       fullUntilNs = System.nanoTime() + FULL_FOR_NS;
     }
     return room;
+  }
+
+  /** Counts a connection as a standby until it closes, if there is room to spare. */
+  boolean takeForStandby(Channel channel, int laneNumber) {
+    boolean room = taken.get() <= maxWithStandbys;
+    if (room) {
+      standbys.merge(laneNumber, 1, Integer::sum);
+      Sockets.when(
+          channel.closeFuture(),
+          _ -> standbys.computeIfPresent(laneNumber, (_, count) -> count == 1 ? null : count - 1));
+    }
+    return room;
+  }
+
+  boolean needsStandbysClosed() {
+    return taken.get() > standbysGiveWay;
   }
 
   /** Whether a connection to a lane has lately found no room. */
