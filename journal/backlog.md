@@ -1,6 +1,6 @@
 # Why a backlog goes slowly with 40,000 sources
 
-Nothing is fixed yet. This is what was measured, what was only read, and what to try next.
+The first sections are what was measured before the cause was known. [The cause](#the-cause) has what was found and changed.
 
 ## The problem
 
@@ -65,12 +65,38 @@ Races make it worse, but the cluster falls behind without them too.
 | Copies rest, or the scout repeats their work | Neither happened in the last, slowest stretches |
 | Only mass loss does it ([H10](bugs/H10-three-times-capacity.md)) | It is slow in the first seconds of a backlog, and in runs where no emitter warned of drops |
 
-## What to try next
+## The cause
 
-1. Count cohorts. Then make a cohort that leads wait for one that is behind it and has input, unless that one is in a storm.
-2. Let copies that are ahead rest for the one that holds admission, however late the cluster is. First read that thread's `schedstat`, to see that it does wait for a core.
-3. Seal waiting records while their readings are fresh, or thin the readings by their width.
-4. Raise credit less often on a lane with many sources.
+**A lane that is busy answers the question of the time late, so bounds widen. Wide bounds then made shards sort the same events many times over, one shard of a node at a time.**
+
+It showed on two one-core nodes with 18 sources, offered 1M events/s. A copy took 1 to 3 CPU-s for a turn that moved its cut by 10 to 40 ms, and 93% of its samples were under `Passes.inLargeWindow`.
+Bounds were 1.5 ms early and 50 to 540 ms late. Four nodes of two cores with 40,000 sources, on an idle machine, had the same turns of over a second, and a lag that grew as fast as the clock.
+
+| Link | Change |
+|---|---|
+| A window was 32,768 events, whatever its surroundings. At a million events a second that is 30 ms, and a bound of 100 ms adds 200 to 400 ms around it | A window is at least as long as its surroundings |
+| Surroundings that nearly filled the memory for a crowd left a sliver to settle. Any progress at all counted as no crowd, so 700,000 events were sorted for each 20 ms | A window that fills the memory and settles under a quarter is a crowd. In `WideBoundsTest` each event was shown 46 times, and now under 3 |
+| One lock let a process sort one large window at a time. That is why the busiest copy was always in a turn with a fifth of a core, beside idle cores | Large windows run at once as far as they fit (`LargeWindows`) |
+| A busy source took a slow reading after one retry, which was as slow | It waits up to 3 s for a quick one, and its queue empties meanwhile (`QueuedReadings`) |
+| Credit rose at every tick, and each rise is a reply and a frame for every source | It rises by a third of what the shards have left. In `AdmissionTest` that is under 30 rises in 300 ticks, with no idle shard. Its gain on real nodes was not seen, as the collapse hid it |
+
+The two nodes again, with the sieve, for 18 to 25 s of overload. Each row is one run, and the first shared its cores with other work.
+
+| With | Lag at its worst | Afterwards | Widest bound in large windows |
+|---|---|---|---|
+| No change | Over 90 s | The cut still moved 20 ms in 5 s when the run was stopped | Not logged |
+| The three changes to windows | 69 s | Caught up, with no false or missing alert | 540 ms |
+| Also leaving out slow readings of questions that were behind the source's own frames | 62 s | The same | 400 ms |
+| Leaving out every slow reading of a busy source | 38 s | The same | 75 ms |
+
+| More wrong guesses | What was seen |
+|---|---|
+| Rules that have parted do not meet again | Turns and cohorts were counted, with 18, 4,000 and 40,000 sources. They were equal, but for storms. A second window for trailing rules was built, and taken out |
+| The slowest copy needs priority | Not built. Where it had a fifth of a core it was waiting for the lock, or all its node's cores were busy |
+
+Waiting for a quick reading was not extended to quiet sources. One of 10,000 would still give up, and one wide event widens its whole window. Their retries would also be more work for the lane.
+
+[watch.py](backlog/watch.py) prints the rate, the lag and each node's cores.
 
 ## To repeat it
 

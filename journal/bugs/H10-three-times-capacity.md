@@ -25,6 +25,8 @@ Each is one run on a busy machine, and the generator fell short in the last two,
 
 **Cost.** A surge meets backpressure after about 3 s instead of 5, so a short one needs more of the emitters' buffers.
 
+Another cause was found later: wide bounds had shards sort the same events many times over. See [the backlog](../backlog.md#the-cause).
+
 **Left.** In the last run no event was checked for 30 s after the overload, while the lost holds' deadlines were judged and the emitters rested. The lag was gone 20 s after the load had stopped. Ending that means making doubt cheaper, or not judging some of what was accepted.
 And the test below still fails. It needs lanes to push back within seconds when the verdict log is what lags, but one rule's storm is let fall 30 s behind, so that it delays no other rule.
 

@@ -144,9 +144,7 @@ final class Admission {
         horizonNs < nowNs
             && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW
             && nowNs - creditedNs < SHARD_WINDOW_NS;
-    if (pressure != LaneStatus.Pressure.SHARDS
-        || !isSmallRise
-        || horizonNs < creditNs) {
+    if (pressure != LaneStatus.Pressure.SHARDS || !isSmallRise || horizonNs < creditNs) {
       creditNs = horizonNs;
       creditedNs = nowNs;
     }

@@ -4,8 +4,8 @@ import io.slicewatch.wire.ClockReading;
 
 /**
  * Finds the readings of the cluster's clock that were slow because they waited behind a busy
- * source's records, or those of others like it. Such a reading would give the next records bounds as wide as its wait, and
- * so make them dearer to check, just when the cluster is short of time.
+ * source's records, or those of others like it. Such a reading would give the next records bounds
+ * as wide as its wait, and so make them dearer to check, just when the cluster is short of time.
  *
  * <p>Without it those records wait, so the queues empty, and a later reading is quick.
  */

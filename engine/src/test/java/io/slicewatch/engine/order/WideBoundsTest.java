@@ -46,7 +46,7 @@ class WideBoundsTest implements TraceSink {
     Router router = new Router(PROGRAM, List.of(PositionRange.ALL), names);
     for (int i = 1; i <= EVENTS; i++) {
       byte[] key = Keys.pack("k" + i);
-      router.setTiming(boundMs * 1_000_000, boundMs * 1_000_000, 0);
+      router.setTiming(boundMs * 1_000_000L, boundMs * 1_000_000L, 0);
       router.route(0, 0, START_NS + i * APART_NS, 0, 0, i, key, 0, key.length, -1);
       if (i % 1000 == 0) {
         inbox.add(0, i, Objects.requireNonNull(router.take(0)));
