@@ -240,9 +240,10 @@ final class Marker {
       long timeNs,
       long errorNs) {
     boolean mattersUnmarked = mattersUnmarked(state, trigger, ends, timeNs);
+    long liveAtNs = state == World.ABSENT ? timeNs : Long.MIN_VALUE;
     if (!mattersUnmarked
         && !(mattersIfMarked(state, trigger, ends, timeNs)
-            && (mayHaveOldDoubt(state, timeNs) || marks.find(binding, Long.MIN_VALUE) != null))) {
+            && (mayHaveOldDoubt(state, timeNs) || marks.find(binding, liveAtNs) != null))) {
       return;
     }
     Instance row = given != null || state == World.ABSENT ? given : cases.rowOf(binding);

@@ -38,7 +38,8 @@ final class SieveIsInvisibleTest {
   private static final int RULES = 4;
 
   static IntStream seeds() {
-    return RandomCase.seeds(50);
+    // Seed 240 has an event just after its key's mark has expired.
+    return IntStream.concat(RandomCase.seeds(50), IntStream.of(240));
   }
 
   private static final class Trial {
