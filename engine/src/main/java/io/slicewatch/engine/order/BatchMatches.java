@@ -89,6 +89,15 @@ public final class BatchMatches {
     return low;
   }
 
+  /** Brings the details of some matches into the cache, and returns a sum of no use. */
+  public int touch(int from, int to) {
+    long sum = 0;
+    for (int word = from * WORDS; word < to * WORDS; word += Long.BYTES) {
+      sum += details[word];
+    }
+    return (int) sum;
+  }
+
   /** The widest early bound in the batch. */
   public int mostEarlyNs() {
     return batch.mostEarlyNs;

@@ -1,8 +1,13 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.memory.HashIndex;
+
 /** The engine's own rows, as the rings need them. Keys are those of a rule's whole binding. */
 public interface EngineRows {
   boolean hasAny(int rule);
+
+  /** Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys. */
+  HashIndex index(int rule);
 
   /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */
   boolean mayHave(int rule, int hash);

@@ -76,6 +76,20 @@ final class RingFetcher {
     load(lines, end);
   }
 
+  /** Marks the hashes that another index may have. */
+  void mark(HashIndex other, int[] keyHashes, int count, boolean[] marks) {
+    for (int i = 0; i < count; i++) {
+      buckets[i] = other.home(keyHashes[i]);
+    }
+    load(buckets, count);
+    for (int i = 0; i < count; i++) {
+      marks[i] |= Buckets.find(buckets[i], keyHashes[i]) != 0;
+    }
+    for (int i = 0; other.hasFrozen() && i < count; i++) {
+      marks[i] |= other.isFrozen(keyHashes[i]);
+    }
+  }
+
   private void load(long[] from, int count) {
     long[] into = loaded;
     for (int i = 0; i < count; i++) {

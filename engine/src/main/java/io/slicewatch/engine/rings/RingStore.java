@@ -379,9 +379,9 @@ public final class RingStore {
     return engineRows.hasAny(rule);
   }
 
-  /** Returns false if the engine has no row whose keys have a hash, the low half of a row's. */
-  public boolean engineMayHaveRow(int rule, int hash) {
-    return engineRows.mayHave(rule, hash);
+  /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
+  public void markEngineRows(int rule, int[] hashes, int count, boolean[] marks) {
+    fetcher.mark(engineRows.index(rule), hashes, count, marks);
   }
 
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */

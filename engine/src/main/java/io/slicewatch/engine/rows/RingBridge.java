@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.rings.EngineRows;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.rules.program.Line;
@@ -26,6 +27,11 @@ final class RingBridge implements EngineRows {
   public boolean hasAny(int rule) {
     RuleRun run = engine.runIfStarted(rule);
     return run != null && run.tables[0].index.size() > 0;
+  }
+
+  @Override
+  public HashIndex index(int rule) {
+    return engine.run(rule).tables[0].index;
   }
 
   @Override

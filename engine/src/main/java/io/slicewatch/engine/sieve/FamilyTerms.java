@@ -16,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the engine allows the sieve to do with one family's rules in one pass. */
 final class FamilyTerms {
+  private static final double FADING = 0.95;
+
+  // The costs of a step, and of setting up a search, in units of asking one page for children.
+  private static final int PAGES_PER_STEP = 4;
+  private static final int PAGES_PER_SEARCH = 40;
+
+  /** Searches that are less than this, about a millisecond, never count as frequent. */
+  private static final int FREE_PAGES = 20_000;
+
   private static final class Member {
     final int rule;
     final RaceTerms races;
@@ -50,6 +59,9 @@ final class FamilyTerms {
   /** The slots of the events that have a line to try where there is no instance, or are watched. */
   int openingSlots;
 
+  /** Whether a key that has no row may get one. */
+  boolean mayOpen;
+
   /** Whether a deadline may pass. */
   boolean hasDue;
 
@@ -64,6 +76,11 @@ final class FamilyTerms {
 
   /** The parents that have an event in the pass, as the index of a mask above a hash. */
   private final Set<Long> busyParents = new HashSet<>();
+
+  /** Sums that fade with each pass: of the family's whole matches, and of its parents' events. */
+  private double recentMatches;
+
+  private double recentParents;
 
   /** Bit i is set if a busy parent's hash is i modulo 64. */
   private long busyBits;
@@ -144,6 +161,15 @@ final class FamilyTerms {
     }
   }
 
+  /** Whether the rings may have an instance of any of some members. */
+  boolean holdsAny(long some) {
+    boolean holds = false;
+    for (long rest = some; rest != 0; rest &= rest - 1) {
+      holds |= rings.holdsAny(rule(Long.numberOfTrailingZeros(rest)));
+    }
+    return holds;
+  }
+
   long cutNs(int member) {
     return rings.cutNs(rule(member));
   }
@@ -188,11 +214,11 @@ final class FamilyTerms {
 
   /** Marks at least the first so many heads for which {@link #heldByEngine} gives any member. */
   void markHeld(
-      long some, MatchWindow window, int[] heads, long[] hashes, int count, boolean[] marks) {
+      long some, MatchWindow window, int[] heads, int[] hashes, int count, boolean[] marks) {
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
-      for (int i = 0; member.hasEngineRows && i < count; i++) {
-        marks[i] |= rings.engineMayHaveRow(member.rule, (int) hashes[i]);
+      if (member.hasEngineRows) {
+        rings.markEngineRows(member.rule, hashes, count, marks);
       }
       for (int i = 0; (member.raced != null || member.doubted != null) && i < count; i++) {
         marks[i] |= keeps(member, window.batch(heads[i]), window.match(heads[i]));
@@ -218,6 +244,21 @@ final class FamilyTerms {
       keeps |= member.keeps(parentMasks[i], batch.parentHash(match, i));
     }
     return keeps;
+  }
+
+  /**
+   * Decides whether keys may get rows in this pass. Each parent's event asks every page for its
+   * children, which the engine finds at once. So where such events are frequent, the rings stop
+   * growing at the size at which that search costs about what the steps do.
+   */
+  void weighParents(int matches, int parents) {
+    recentMatches = FADING * recentMatches + matches;
+    recentParents = FADING * recentParents + parents;
+    mayOpen = rings.hasRoom();
+    for (long rest = recentParents < 1 ? 0 : active; rest != 0; rest &= rest - 1) {
+      int pages = 1 + rings.pageCount(rule(Long.numberOfTrailingZeros(rest)));
+      mayOpen &= recentParents * (pages + PAGES_PER_SEARCH) <= PAGES_PER_STEP * recentMatches + FREE_PAGES;
+    }
   }
 
   void noteBusyParent(int mask, int hash) {

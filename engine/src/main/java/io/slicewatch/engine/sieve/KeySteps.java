@@ -31,7 +31,6 @@ final class KeySteps {
   private final int turn;
   private final RowImage row = new RowImage();
   private PassTimes times;
-  private final boolean mayOpen;
 
   /** Whether the keys have been played before, and are known to be uneventful. */
   private boolean isSure;
@@ -51,7 +50,6 @@ final class KeySteps {
     this.moves = rings.moves();
     this.window = window;
     this.undoLog = undoLog;
-    this.mayOpen = rings.hasRoom();
     this.pass = pass;
     this.sums = new KeySums(window, pass, moves);
     this.times = times;
@@ -139,7 +137,7 @@ final class KeySteps {
     read(terms);
     long absent = members & ~row.shape.members;
     if (absent != 0
-        && (!mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
+        && (!terms.mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
       return false;
     }
     undoLog.offer(head, row);
@@ -191,7 +189,7 @@ final class KeySteps {
     }
     if (eventful != 0) {
       forwarded.add(head, terms, eventful);
-      if (eventful == held && (window.hashes[head] + turn) % RETURN_ODDS == 0) {
+      if (eventful == held && terms.mayOpen && (window.hashes[head] + turn) % RETURN_ODDS == 0) {
         returning.add(head);
       }
     }
@@ -265,7 +263,7 @@ final class KeySteps {
     }
     if (isSure) {
       return 0;
-    } else if (!mayOpen && place == RingStore.NONE && row.shape.members != 0) {
+    } else if (!terms.mayOpen && place == RingStore.NONE && row.shape.members != 0) {
       return row.shape.members;
     }
     long byNs = Math.max(times.untilNs(), previousNs + times.marginNs());

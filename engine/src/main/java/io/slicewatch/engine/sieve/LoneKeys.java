@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class LoneKeys {
   /** The events of this many keys stay in the cache while they are parted by entrance. */
-  private static final int LEAST_PARTED = 4096;
+  private static final int LEAST_PARTED = 2048;
 
   /** With many entrances, long runs matter more than that. */
   private static final int PARTED_PER_KIND = 64;
@@ -28,7 +28,6 @@ final class LoneKeys {
   private final PassTerms pass;
   private final PassTimes times;
   private final KeySteps steps;
-  private final boolean mayOpen;
   private final RowRun run;
   private final RowImage row = new RowImage();
   private final RowImage before = new RowImage();
@@ -36,6 +35,7 @@ final class LoneKeys {
   // By key of the run.
   private final int[] heads = new int[RowRun.MOST];
   private final byte[][] bytes = new byte[RowRun.MOST][];
+  private final int[] keyHashes = new int[RowRun.MOST];
   private final int[] fieldsAt = new int[RowRun.MOST];
   private final int[] origins = new int[RowRun.MOST];
   private final long[] timesNs = new long[RowRun.MOST];
@@ -49,7 +49,6 @@ final class LoneKeys {
     this.pass = pass;
     this.times = times;
     this.steps = steps;
-    this.mayOpen = rings.hasRoom();
     this.run = new RowRun(rings);
   }
 
@@ -60,6 +59,7 @@ final class LoneKeys {
     int[] kinds = new int[parted.length];
     for (int from = 0; from < window.aloneCount; from += most) {
       int count = Math.min(most, window.aloneCount - from);
+      window.touchDetails(window.heads[from], window.heads[from + count - 1]);
       Arrays.fill(starts, 0);
       for (int i = 0; i < count; i++) {
         int head = window.heads[from + i];
@@ -95,7 +95,7 @@ final class LoneKeys {
     for (int i = 0; needsRows && i < count; i++) {
       lacking |= members & ~run.members(i);
     }
-    terms.markHeld(lacking, window, heads, run.hashes, count, isLeft);
+    terms.markHeld(lacking, window, heads, keyHashes, count, isLeft);
     if (areDue) {
       step(pass.entrances[entrance], terms, members, count);
     } else if (terms.hasDue) {
@@ -111,6 +111,7 @@ final class LoneKeys {
   private void gather(int count) {
     for (int i = 0; i < count; i++) {
       run.hashes[i] = window.hashes[heads[i]];
+      keyHashes[i] = (int) run.hashes[i];
       timesNs[i] = window.timesNs[heads[i]];
       isLeft[i] = (window.summaries[heads[i]] & MatchWindow.UNUSUAL) != 0;
     }
@@ -168,7 +169,7 @@ final class LoneKeys {
         || row.firstDeadlineNs() <= byNs) {
       return false;
     } else if (row.shape != shape) {
-      if (place == RingStore.NONE && !mayOpen) {
+      if (place == RingStore.NONE && !terms.mayOpen) {
         return false;
       }
       undoLog.addEnded(heads[i], place);

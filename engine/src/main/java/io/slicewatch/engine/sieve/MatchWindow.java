@@ -21,6 +21,7 @@ final class MatchWindow {
   /** What the arrays take for each match, with those of the sort and the table. */
   private static final int BYTES_PER_MATCH = 76;
 
+  private static final int LINKED_TOGETHER = 256;
   private static final int USUAL_EVENT_BYTES = 40;
 
   long[] hashes = {};
@@ -56,6 +57,9 @@ final class MatchWindow {
   /** By batch, a match's position less its index in the batch. */
   private int[] bases = new int[16];
 
+  /** By batch, its first position. */
+  private int[] starts = new int[16];
+
   private int batchCount;
   private int[] batchByMatch = {};
 
@@ -71,6 +75,8 @@ final class MatchWindow {
   private boolean[] isHead = {};
 
   private int[] table = {};
+  private final int[] slots = new int[LINKED_TOGETHER];
+  private final int[] entries = new int[LINKED_TOGETHER];
 
   MatchWindow(Sources sources) {
     this.sources = sources;
@@ -85,6 +91,7 @@ final class MatchWindow {
     if (batchCount == batches.length) {
       batches = Arrays.copyOf(batches, 2 * batchCount);
       bases = Arrays.copyOf(bases, 2 * batchCount);
+      starts = Arrays.copyOf(starts, 2 * batchCount);
     }
     System.arraycopy(matches.hashes, from, hashes, size, to - from);
     System.arraycopy(matches.timesNs, from, timesNs, size, to - from);
@@ -95,6 +102,7 @@ final class MatchWindow {
       isOdd[size + match - from] = matches.flags(match) != 0;
     }
     batches[batchCount] = matches;
+    starts[batchCount] = size;
     bases[batchCount++] = size - from;
     size += to - from;
     mostEarlyNs = Math.max(mostEarlyNs, matches.mostEarlyNs());
@@ -126,33 +134,65 @@ final class MatchWindow {
     int mask = (int) (-1L >>> shift);
     table = table.length > mask ? table : new int[mask + 1];
     Arrays.fill(table, 0, mask + 1, 0);
-    for (int position = 0; position < size; position++) {
-      int summary = summaryByEntrance[entrances[position]];
-      if (summary == 0) {
+    for (int from = 0; from < size; from += LINKED_TOGETHER) {
+      int to = Math.min(size, from + LINKED_TOGETHER);
+      touchTable(from, to, shift, mask);
+      for (int position = from; position < to; position++) {
+        int summary = summaryByEntrance[entrances[position]];
+        if (summary != 0) {
+          link(position, summary | (isOdd[position] ? UNUSUAL : 0), slots[position - from], mask);
+          continue;
+        }
         previous[position] = NONE;
         isHead[position + 1] = false;
         if (isParent[entrances[position]]) {
           parents.add(position);
         }
-        continue;
       }
-      long hash = hashes[position];
-      int slot = (int) ((hash * 0x9E37_79B9_7F4A_7C15L) >>> shift);
-      int tag = (int) hash & ~mask;
-      int entry = table[slot];
-      while (entry != 0 && ((entry & ~mask) != tag || hashes[(entry & mask) - 1] != hash)) {
-        slot = (slot + 1) & mask;
-        entry = table[slot];
-      }
-      int last = entry & mask;
-      table[slot] = tag | (position + 1);
-      previous[position] = last - 1;
-      summaries[position] =
-          summary | (isOdd[position] ? UNUSUAL : 0) | (last == 0 ? 0 : summaries[last - 1]);
-      isHead[last] = false;
-      isHead[position + 1] = true;
     }
     listHeads();
+  }
+
+  /** Works out some matches' slots in the table, and overlaps the cache misses that those have. */
+  private void touchTable(int from, int to, int shift, int mask) {
+    for (int i = 0; i < to - from; i++) {
+      slots[i] = (int) ((hashes[from + i] * 0x9E37_79B9_7F4A_7C15L) >>> shift);
+    }
+    for (int i = 0; i < to - from; i++) {
+      entries[i] = table[slots[i]];
+    }
+    int sum = 0;
+    for (int i = 0; i < to - from; i++) {
+      int isSame = (((entries[i] ^ (int) hashes[from + i]) & ~mask) == 0) ? mask : 0;
+      int last = Math.max(1, entries[i] & isSame) - 1;
+      sum += (int) hashes[last] + summaries[last];
+    }
+    touched += sum;
+  }
+
+  private void link(int position, int summary, int firstSlot, int mask) {
+    long hash = hashes[position];
+    int tag = (int) hash & ~mask;
+    int slot = firstSlot;
+    int entry = table[slot];
+    while (entry != 0 && ((entry & ~mask) != tag || hashes[(entry & mask) - 1] != hash)) {
+      slot = (slot + 1) & mask;
+      entry = table[slot];
+    }
+    int last = entry & mask;
+    table[slot] = tag | (position + 1);
+    previous[position] = last - 1;
+    summaries[position] = summary | (summaries[Math.max(1, last) - 1] & (-last >> 31));
+    isHead[last] = false;
+    isHead[position + 1] = true;
+  }
+
+  /** Brings into the cache the details of the matches from one position to another. */
+  void touchDetails(int from, int to) {
+    for (int i = batchByMatch[from]; i <= batchByMatch[to]; i++) {
+      int end = i + 1 < batchCount ? starts[i + 1] : size;
+      touched += batches[i].touch(Math.max(from, starts[i]) - bases[i], Math.min(to + 1, end) - bases[i]);
+    }
   }
 
   private void listHeads() {
@@ -192,20 +232,6 @@ final class MatchWindow {
   }
 
   /** Brings the details and the events of some matches into the cache. */
-  void touch(int[] positions, int from, int to) {
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += batch(positions[i]).fieldsAt(match(positions[i])) + (int) timesNs[positions[i]];
-    }
-    for (int i = from; i < to; i++) {
-      BatchMatches batch = batch(positions[i]);
-      int match = match(positions[i]);
-      sum += batch.keyBytes(match)[batch.keyAt(match) + batch.keyLength(match)];
-    }
-    touched += sum;
-  }
-
-  /** Does the same for their fields too, as far as those are near their keys. */
   void touchEvents(int[] positions, int from, int to) {
     int sum = 0;
     for (int i = from; i < to; i++) {

@@ -145,6 +145,8 @@ final class SievePass {
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
     families.forEach(FamilyTerms::readCuts);
+    int[] counts = window.countDue(times, terms.entrances.length);
+    weighParents(terms, counts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
     new LoneKeys(sieve, terms, times, steps).takeAll();
     new KeyScan(rings, window, steps).run();
@@ -169,7 +171,9 @@ final class SievePass {
       if (!behind.isEmpty()) {
         steps.takeAgain(rules, timeNs);
       }
-      advance(rules, times.endingAt(timeNs), terms, groups);
+      PassTimes taken = times.endingAt(timeNs);
+          int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
+          advance(rules, taken, due, terms, groups);
     });
     sieve.undoLog.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
@@ -212,7 +216,7 @@ final class SievePass {
       byte[] key = window.batch(position).keyBytes(window.match(position));
       int at = window.batch(position).keyAt(window.match(position));
       int length = window.batch(position).keyLength(window.match(position));
-      if (members != 0
+      if (family.holdsAny(members)
           && window.timesNs[position] > extent.cutNs()
           && done.add(new Parent(entrance, window.batch(position).binding(window.match(position))))
           && !rings.handOverChildren(
@@ -220,6 +224,15 @@ final class SievePass {
         sitOut(family, members);
       }
     }
+  }
+
+  private void weighParents(PassTerms terms, int[] byEntrance) {
+    int[] matches = new int[rings.families().familyCount()];
+    int[] parents = new int[matches.length];
+    for (int id = 0; id < byEntrance.length; id++) {
+      (terms.isParent[id] ? parents : matches)[terms.entrances[id].family.id] += byEntrance[id];
+    }
+    families.forEach(each -> each.weighParents(matches[each.family.id], parents[each.family.id]));
   }
 
   private void sitOut(FamilyTerms terms, long members) {
@@ -282,8 +295,7 @@ final class SievePass {
 
   /** Moves the rings' cuts, and counts the matches that the engine has not. */
   private void advance(
-      BitSet rules, PassTimes times, PassTerms terms, Map<IntList, BitSet> groups) {
-    int[] byEntrance = window.countDue(times, terms.entrances.length);
+      BitSet rules, PassTimes times, int[] byEntrance, PassTerms terms, Map<IntList, BitSet> groups) {
     long[] matches = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
