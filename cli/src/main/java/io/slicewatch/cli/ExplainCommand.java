@@ -10,6 +10,8 @@ import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.engine.sieve.Sieve;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -44,7 +46,8 @@ final class ExplainCommand implements Callable<Integer> {
           ("there is no rule '" + only + "'. " + Spelling.suggest(only, names, "")).strip());
     }
     StringJoiner out = new StringJoiner("\n");
-    Families families = new Families(Program.of(rules));
+    AppliedRules applied = AppliedRules.always(rules).placingByOwnKey(Sieve.IS_ON);
+    Families families = new Families(Program.of(List.of(applied), 0));
     for (RuleVersion rule : families.program().rules()) {
       if (only == null || only.equals(rule.name())) {
         out.add(explain(rule, families));

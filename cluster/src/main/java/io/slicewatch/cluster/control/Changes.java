@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.engine.sieve.Sieve;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -112,7 +113,8 @@ final class Changes {
             Change.UNDECIDED,
             Set.of(),
             false,
-            true);
+            true,
+ Sieve.IS_ON);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.map;
 
+import io.slicewatch.engine.sieve.Sieve;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param typesBefore the event types that any lane accepted with an earlier time
  * @param adjusts whether an edit of only messages and limits applies in place. A change that
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
+ * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A change
+ *     that an earlier release stored lacks this
  */
 public record Change(
     int number,
@@ -35,7 +38,8 @@ public record Change(
     long effectiveNs,
     Set<String> typesBefore,
     boolean inForce,
-    boolean adjusts) {
+    boolean adjusts,
+    boolean placesByOwnKey) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -64,7 +68,8 @@ public record Change(
         effectiveNs,
         typesBefore,
         inForce,
-        true);
+        true,
+        Sieve.IS_ON);
   }
 
   /** The size of some rule files. */
@@ -84,7 +89,8 @@ public record Change(
         effectiveNs,
         typesBefore,
         inForce,
-        adjusts);
+        adjusts,
+        placesByOwnKey);
   }
 
   public Change decidedAt(long timeNs) {
@@ -99,7 +105,8 @@ public record Change(
         timeNs,
         typesBefore,
         inForce,
-        adjusts);
+        adjusts,
+        placesByOwnKey);
   }
 
   public Change putInForce(Set<String> types) {
@@ -114,6 +121,7 @@ public record Change(
         effectiveNs,
         types,
         true,
-        adjusts);
+        adjusts,
+        placesByOwnKey);
   }
 }

@@ -95,7 +95,8 @@ public final class Programs {
         change.earlyStopsNs(),
         change.suspended(),
         edit == null ? null : edit.removed(),
-        change.adjusts());
+        change.adjusts(),
+        change.placesByOwnKey());
   }
 
   private static Map<String, String> textOf(Change change) {

@@ -119,20 +119,55 @@ public final class BatchMatcher {
       int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
       if (place != OUTSIDE
           && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
-        int match = count++;
-        allFlags |= flags | place;
-        hashes[match] = hash(way.keys, keyHashes) ^ way.salt;
-        timesNs[match] = timeNs;
-        entrances[match] = way.id;
-        int words = match * BatchMatches.WORDS;
-        long[] into = details;
-        into[words + BatchMatches.EVENT] = halves(event, (int) hash(way.firstParent, keyHashes));
-        into[words + BatchMatches.FIELDS] =
-            halves(fieldsAt, RowImage.origin(source, grade, way.slot));
-        into[words + BatchMatches.KEYS] = locate(way, bytes) | flags | place;
+        add(way, event, bytes, flags | place, halves(fieldsAt, RowImage.origin(source, grade, way.slot)));
       }
       way = way.next;
     }
+  }
+
+  private void add(Way way, int event, byte[] bytes, int flags, long fields) {
+    long[] keyHashes = hasher.hashes;
+    int match = count++;
+    long hash = hash(way.keys, keyHashes);
+    long keys = locate(way, bytes);
+    int length = (int) keys >>> BatchMatches.KEY_LENGTH_SHIFT;
+    long wide = halves((int) hash, length);
+    if (way.own != 0) {
+      int offset = offsetOfOwn(way);
+      hash = keyHashes[way.own];
+      keys += ((long) offset << Integer.SIZE) + ((length(way.own) - length) << BatchMatches.KEY_LENGTH_SHIFT);
+      wide |= offset << BatchMatches.KEY_LENGTH_SHIFT;
+    }
+    allFlags |= flags;
+    hashes[match] = hash ^ way.salt;
+    timesNs[match] = events.timesNs[event];
+    entrances[match] = way.id;
+    int words = match * BatchMatches.WORDS;
+    long[] into = details;
+    into[words + BatchMatches.WIDE] = wide;
+    into[words + BatchMatches.EVENT] = halves(event, (int) hash(way.firstParent, keyHashes));
+    into[words + BatchMatches.FIELDS] = fields;
+    into[words + BatchMatches.KEYS] = keys | flags;
+  }
+
+  private int start(int place) {
+    return (int) (hasher.spans[place] >>> Integer.SIZE);
+  }
+
+  private int length(int place) {
+    return (int) hasher.spans[place] - start(place);
+  }
+
+  /** How far into the wide keys the family's own starts. */
+  private int offsetOfOwn(Way way) {
+    if (way.start != 0) {
+      return start(way.own) - start(way.start);
+    }
+    int offset = 0;
+    for (int i = 0; way.keys.all()[i] != way.own; i++) {
+      offset += length(way.keys.all()[i]);
+    }
+    return offset;
   }
 
   private int grade(int event, int flags) {
@@ -180,7 +215,7 @@ public final class BatchMatcher {
     if (way.start == 0) {
       return join(way.keys, bytes);
     }
-    int start = (int) (hasher.spans[way.start] >>> Integer.SIZE);
+    int start = start(way.start);
     int length = (int) hasher.spans[way.keys.last()] - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT);
   }
@@ -188,8 +223,7 @@ public final class BatchMatcher {
   private long join(KeyPlaces keys, byte[] bytes) {
     int start = joinedKeys.size();
     for (int place : keys.all()) {
-      int at = (int) (hasher.spans[place] >>> Integer.SIZE);
-      joinedKeys.writeRaw(bytes, at, (int) hasher.spans[place] - at);
+      joinedKeys.writeRaw(bytes, start(place), length(place));
     }
     int length = joinedKeys.size() - start;
     return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT | BatchMatches.JOINED);

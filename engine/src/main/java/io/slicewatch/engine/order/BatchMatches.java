@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 public final class BatchMatches {
   // Each match has these words of details.
-  static final int WORDS = 3;
+  static final int WORDS = 4;
 
   /** Where its keys are, above their length, above its flags. */
   static final int KEYS = 0;
@@ -26,6 +26,9 @@ public final class BatchMatches {
 
   /** Its event's index in the batch, above the hash of its first parent. */
   static final int EVENT = 2;
+
+  /** The hash of its wide keys, above how far before its keys they start, above their length. */
+  static final int WIDE = 3;
 
   /** Beside the event's flags: the keys are a copy, since they are apart in the event. */
   static final int JOINED = 1 << Batch.FLAG_BITS;
@@ -136,14 +139,14 @@ public final class BatchMatches {
     return (int) (details[match * WORDS + EVENT] >>> Integer.SIZE);
   }
 
-  /** Returns the engine's hash of a whole match's keys in one of {@link RuleFamily#parentMasks}. */
+  /** Returns the engine's hash of a whole match's wide keys in one of {@link RuleFamily#parentMasks}. It means nothing if the family has wide members and the entrance reaches none. */
   public int parentHash(int match, int parent) {
     return parent == 0 ? (int) details[match * WORDS + EVENT] : hashOfLaterParent(match, parent);
   }
 
   private int hashOfLaterParent(int match, int parent) {
     RuleFamily family = matcher.families.entrance(entrances[match]).family;
-    return binding(match).project(family.parentMasks()[parent]).hash(program);
+    return wideBinding(match).project(family.parentMasks()[parent]).hash(program);
   }
 
   /** Returns a copy of a match's keys, for use off the per-event path. */
@@ -151,6 +154,31 @@ public final class BatchMatches {
     return new Binding(
         matcher.families.entrance(entrances[match]).mask,
         Arrays.copyOfRange(keyBytes(match), keyAt(match), keyAt(match) + keyLength(match)));
+  }
+
+  /** Does the same for its wide keys. */
+  public Binding wideBinding(int match) {
+    int at = wideKeyAt(match);
+    return new Binding(
+        matcher.families.entrance(entrances[match]).anyRoute().mask(),
+        Arrays.copyOfRange(keyBytes(match), at, at + wideKeyLength(match)));
+  }
+
+  /**
+   * The engine's hash of a match's <em>wide keys</em>. They are those that its {@linkplain
+   * RuleFamily#wide wide} members bind, or its keys if it reaches none. They lie in {@link #keyBytes},
+   * around its keys.
+   */
+  public int wideHash(int match) {
+    return (int) (details[match * WORDS + WIDE] >>> Integer.SIZE);
+  }
+
+  public int wideKeyAt(int match) {
+    return keyAt(match) - ((int) details[match * WORDS + WIDE] >>> KEY_LENGTH_SHIFT);
+  }
+
+  public int wideKeyLength(int match) {
+    return (char) details[match * WORDS + WIDE];
   }
 
   /** The array that holds the events' fields. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.order.KeyHasher.KeyField;
 import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
@@ -36,7 +37,13 @@ final class KeyPlan {
     final int id;
     final int slot;
     final long salt;
+
+    /** Those of the wide members, if it reaches any. */
     final KeyPlaces keys;
+
+    /** The place of the family's key among those, or 0 if they are the family's keys. */
+    final int own;
+
     final KeyPlaces firstParent;
 
     /** The place of the first key if the others follow it in the event, and otherwise 0. */
@@ -52,14 +59,18 @@ final class KeyPlan {
 
     Way(Entrance entrance, @Nullable Way next) {
       Route route = entrance.anyRoute();
-      int[] parents = entrance.family.parentMasks();
+      RuleFamily family = entrance.family;
+      int[] parents = family.parentMasks();
+      boolean hasParents = entrance.isWhole() && parents.length > 0 && (family.wide == 0 || entrance.isWide());
       this.entrance = entrance;
       this.id = entrance.id;
       this.slot = entrance.slot;
-      this.salt = entrance.family.salt;
-      this.keys = KeyPlaces.of(route, entrance.mask);
+      this.salt = family.salt;
+      this.keys = KeyPlaces.of(route, route.mask());
+      this.own =
+          entrance.isWhole() && entrance.isWide() ? route.fieldOf(family.ownParameter()) + 1 : 0;
       this.firstParent =
-          KeyPlaces.of(route, entrance.isWhole() && parents.length > 0 ? parents[0] : 0);
+          KeyPlaces.of(route, hasParents ? parents[0] : 0);
       int[] all = keys.all;
       boolean areAdjacent = IntStream.range(0, all.length).allMatch(i -> all[i] == all[0] + i);
       this.start = areAdjacent && all.length > 0 ? all[0] : 0;

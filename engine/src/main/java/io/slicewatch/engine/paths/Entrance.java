@@ -16,7 +16,7 @@ public final class Entrance {
   /** The type's index in the program. */
   public final int type;
 
-  /** The parameters that its events bind. */
+  /** {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}. */
   public final int mask;
 
   /** From this time on no route starts or stops, and no member is replaced. It is not negative. */
@@ -34,8 +34,8 @@ public final class Entrance {
     this.family = family;
     this.slot = slot;
     this.type = route.type().index();
-    this.mask = route.mask();
-    this.isWhole = mask == family.fullMask();
+    this.isWhole = route.mask() == route.rule().fullMask();
+    this.mask = isWhole ? family.fullMask() : route.mask();
     this.anyRoute = route;
     this.eventType = route.type();
   }
@@ -49,7 +49,7 @@ public final class Entrance {
 
   void connect(int member, Route route) {
     connections.add(new Connection(member, route));
-    anyRoute = route;
+    anyRoute = isWide() && (family.wide >>> member & 1) == 0 ? anyRoute : route;
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
@@ -61,6 +61,11 @@ public final class Entrance {
   /** Whether its events bind every parameter. Any other is a parent's event. */
   public boolean isWhole() {
     return isWhole;
+  }
+
+  /** Whether it reaches a {@linkplain RuleFamily#wide wide} member. */
+  public boolean isWide() {
+    return (members & family.wide) != 0;
   }
 
   /** Whether its events change no instance of any member, and so are spread over positions. */
@@ -104,7 +109,7 @@ public final class Entrance {
     }
   }
 
-  /** Returns some member's route. All bind the same fields and give the same positions. */
+  /** Returns some member's route: a wide one's, if it can. All give the same positions. */
   public Route anyRoute() {
     return anyRoute;
   }

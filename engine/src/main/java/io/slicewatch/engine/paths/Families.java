@@ -5,16 +5,18 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts a program's rules into {@linkplain RuleFamily families}, for one engine and one thread.
  *
  * <p>A rule joins the first family that it fits and that one of its opening events also opens, so
- * that such an event writes one row. Rules are taken in the order of their indexes and never change
+ * that such an event writes one row. Rules never change
  * family. Nothing here compiles a line: that waits for the first {@linkplain Moves move}.
  */
 public final class Families {
@@ -43,11 +45,10 @@ public final class Families {
     int known = familyByRule.length;
     familyByRule = Arrays.copyOf(familyByRule, next.rules().size());
     memberByRule = Arrays.copyOf(memberByRule, next.rules().size());
-    for (RuleVersion rule : next.rules().subList(known, next.rules().size())) {
-      if (rule.untilNs() == Long.MAX_VALUE && Obstacles.ofRule(rule.written()) == null) {
-        admit(rule);
-      }
-    }
+    next.rules().subList(known, next.rules().size()).stream()
+        .filter(rule -> rule.untilNs() == Long.MAX_VALUE && Obstacles.ofRule(rule.written()) == null)
+        .sorted(Comparator.comparing(rule -> rule.layout().ownParameter() >= 0))
+        .forEach(this::admit);
     int knownTypes = entrancesByType.length;
     entrancesByType = Arrays.copyOf(entrancesByType, next.types().size());
     Arrays.fill(entrancesByType, knownTypes, entrancesByType.length, NO_ENTRANCES);
@@ -63,16 +64,18 @@ public final class Families {
   }
 
   private void admit(RuleVersion rule) {
-    List<FamilyEvent> events = FamilyEvent.of(rule);
     List<FamilyEvent> openings = FamilyEvent.openings(rule);
+    int own = rule.layout().ownParameter();
+    Stream<FamilyEvent> narrowed =
+        own < 0 ? Stream.empty() : openings.stream().map(opening -> opening.narrowedTo(own));
     RuleFamily family =
-        openings.stream()
+        Stream.concat(narrowed, openings.stream())
             .flatMap(opening -> familiesByOpening.getOrDefault(opening, List.of()).stream())
-            .filter(candidate -> candidate.fits(rule, events))
+            .filter(candidate -> candidate.fits(rule))
             .findFirst()
             .orElseGet(() -> found(rule));
     familyByRule[rule.index()] = family;
-    memberByRule[rule.index()] = family.join(rule, events);
+    memberByRule[rule.index()] = family.join(rule);
     for (FamilyEvent opening : openings) {
       List<RuleFamily> opened = familiesByOpening.computeIfAbsent(opening, _ -> new ArrayList<>());
       if (!opened.contains(family)) {

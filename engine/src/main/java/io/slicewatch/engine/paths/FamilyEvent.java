@@ -1,6 +1,5 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
@@ -22,13 +21,16 @@ record FamilyEvent(String event, List<String> keyFields, boolean isReader) {
 
   /** Returns those with which a rule can make an instance. */
   static List<FamilyEvent> openings(RuleVersion rule) {
-    return rule.written().states().getFirst().on().stream()
-        .filter(line ->
-            line.target() == Transition.STAY ? !line.assignments().isEmpty() : line.target() >= 0)
-        .flatMap(line -> line.triggers().stream())
-        .distinct()
+    return rule.written().openingTriggers().stream()
         .map(trigger -> of(rule, rule.written().triggers().indexOf(trigger)))
         .toList();
+  }
+
+  /** Returns a whole event as a rule per one of its parameters has it, and any other as it is. */
+  FamilyEvent narrowedTo(int parameter) {
+    return keyFields.contains("")
+        ? this
+        : new FamilyEvent(event, List.of(keyFields.get(parameter)), isReader);
   }
 
   private static FamilyEvent of(RuleVersion rule, int index) {

@@ -27,6 +27,9 @@ public final class RowShape {
   /** Those of them that have a deadline. */
   public final long timed;
 
+  /** Whether some part is of a {@linkplain RuleFamily#wide wide} member. */
+  public final boolean isWide;
+
   /** In the order of their members. Nobody changes the array. */
   public final ShapePart[] parts;
 
@@ -58,6 +61,7 @@ public final class RowShape {
     this.numbers = lastNumber + 1;
     this.members = present;
     this.timed = withTimer;
+    this.isWide = (present & family.wide) != 0;
     this.shortestNs = new long[stamps];
     Arrays.fill(shortestNs, ENDLESS_NS);
     for (ShapePart part : parts) {

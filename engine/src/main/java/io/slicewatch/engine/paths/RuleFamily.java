@@ -1,6 +1,7 @@
 package io.slicewatch.engine.paths;
 
 import io.slicewatch.engine.Interest;
+import io.slicewatch.rules.program.Layout;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each rule is a <em>member</em>, with a bit in masks. Each event that a member names has a
  * <em>slot</em>, which a row stores in place of each member's own number for that trigger.
+ *
+ * <p>A family with one key may have <em>wide</em> members: rules with more keys, the same for all of
+ * them, that are {@linkplain Layout#ownParameter placed by} that one. Rows are found by the family's
+ * key, so a row has room for one binding of the wide members.
  */
 public final class RuleFamily {
   public static final int MOST_MEMBERS = Long.SIZE;
@@ -36,7 +41,15 @@ public final class RuleFamily {
   /** The shape of a binding that has no row. */
   public final RowShape empty;
 
-  private final int[] parentMasks;
+  /** The wide members. Only this class changes it. */
+  public long wide;
+
+  private final int fullMask;
+  private final Layout layout;
+
+  /** The events of the wide members, with all their keys. */
+  private final List<FamilyEvent> wideEvents = new ArrayList<>();
+
   private final List<FamilyEvent> eventBySlot = new ArrayList<>();
   private final List<int[]> slotsByMember = new ArrayList<>();
   private final Map<List<ShapePart>, RowShape> shapeByParts = new HashMap<>();
@@ -45,11 +58,14 @@ public final class RuleFamily {
   private RuleVersion[] rules = {};
   private Interest[] interests = {};
   private int variables;
+  private int[] parentMasks;
 
   /** Makes a family for a rule, which has yet to {@link #join} it. */
   RuleFamily(int id, RuleVersion founder, List<RowShape> shapesOfAllFamilies) {
     this.id = id;
     this.salt = (long) new SplittableRandom(id).nextInt() << Integer.SIZE;
+    this.fullMask = founder.fullMask();
+    this.layout = founder.layout();
     this.parentMasks = parentMasks(founder);
     this.shapesOfAllFamilies = shapesOfAllFamilies;
     this.empty = addShape(List.of());
@@ -64,36 +80,83 @@ public final class RuleFamily {
         .toArray();
   }
 
-  /** The masks of the events that lack a key. They never change, and the caller must not either. */
+  /**
+   * The masks of the events that lack a key, in the parameters of the wide members if there are any.
+   * They change only when the first of those joins. The caller must not change the array.
+   */
   public int[] parentMasks() {
     return parentMasks;
   }
 
-  boolean fits(RuleVersion rule, List<FamilyEvent> events) {
-    if (size() == MOST_MEMBERS
-        || variables + rule.variables().count() > MOST_VARIABLES
-        || !Arrays.equals(rule.layout().order(), rules[0].layout().order())
-        || rule.layout().openBits(fullMask()) != rules[0].layout().openBits(fullMask())
-        || !Arrays.equals(parentMasks(rule), parentMasks)) {
-      return false;
-    }
-    List<FamilyEvent> added = events.stream().filter(each -> !eventBySlot.contains(each)).toList();
-    return eventBySlot.size() + added.size() <= MOST_SLOTS
-        && added.stream()
-            .noneMatch(
-                each -> eventBySlot.stream().anyMatch(old -> old.event().equals(each.event())));
+  /** The mask of all the wide members' parameters, or {@link #fullMask} if there are none. */
+  public int wideMask() {
+    return wide == 0 ? fullMask : firstWide().fullMask();
   }
 
-  /** Adds a rule, given its events by trigger, and returns which member it is. */
-  int join(RuleVersion rule, List<FamilyEvent> events) {
+  /** Which of the wide members' parameters is the family's key, or -1 if there are none. */
+  public int ownParameter() {
+    return wide == 0 ? -1 : firstWide().layout().ownParameter();
+  }
+
+  private RuleVersion firstWide() {
+    return rules[Long.numberOfTrailingZeros(wide)];
+  }
+
+  boolean fits(RuleVersion rule) {
+    List<FamilyEvent> events = events(rule);
+    return size() < MOST_MEMBERS
+        && variables + rule.variables().count() <= MOST_VARIABLES
+        && rule.layout().openBits(rule.fullMask()) == layout.openBits(fullMask)
+        && (rule.fullMask() == fullMask ? hasTheKeysOf(rule) : hasRoomForTheKeysOf(rule))
+        && agree(eventBySlot, events)
+        && eventBySlot.size() + events.stream().filter(each -> !eventBySlot.contains(each)).count()
+            <= MOST_SLOTS;
+  }
+
+  private boolean hasTheKeysOf(RuleVersion rule) {
+    return Arrays.equals(rule.layout().order(), layout.order())
+        && Arrays.equals(parentMasks(rule), parentMasks(rules[0]));
+  }
+
+  private boolean hasRoomForTheKeysOf(RuleVersion rule) {
+    if (wide == 0) {
+      return fullMask == 1 && parentMasks.length == 0 && rule.layout().ownParameter() >= 0;
+    }
+    return rule.fullMask() == wideMask()
+        && rule.layout().ownParameter() == ownParameter()
+        && Arrays.equals(parentMasks(rule), parentMasks)
+        && agree(wideEvents, FamilyEvent.of(rule));
+  }
+
+  /** Whether events that have one name are the same. */
+  private static boolean agree(List<FamilyEvent> known, List<FamilyEvent> added) {
+    return added.stream()
+        .allMatch(each ->
+            known.contains(each) || known.stream().noneMatch(old -> old.event().equals(each.event())));
+  }
+
+  /** Returns a rule's events by trigger, as they bind the family's keys. */
+  private List<FamilyEvent> events(RuleVersion rule) {
+    int own = rule.fullMask() == fullMask ? -1 : rule.layout().ownParameter();
+    return FamilyEvent.of(rule).stream().map(each -> own < 0 ? each : each.narrowedTo(own)).toList();
+  }
+
+  /** Adds a rule that fits, and returns which member it is. */
+  int join(RuleVersion rule) {
     int member = size();
     rules = Arrays.copyOf(rules, member + 1);
     rules[member] = rule;
     interests = Arrays.copyOf(interests, member + 1);
     interests[member] = Interest.IDLE;
     variables += rule.variables().count();
+    List<FamilyEvent> events = events(rule);
     events.stream().filter(each -> !eventBySlot.contains(each)).forEach(eventBySlot::add);
     slotsByMember.add(events.stream().mapToInt(eventBySlot::indexOf).toArray());
+    if (rule.fullMask() != fullMask) {
+      wide |= 1L << member;
+      wideEvents.addAll(FamilyEvent.of(rule));
+      parentMasks = parentMasks(rule);
+    }
     return member;
   }
 
@@ -110,9 +173,9 @@ public final class RuleFamily {
     return rules[member];
   }
 
-  /** The mask of all the parameters. */
+  /** The mask of all the parameters of a member that is not wide, as the first never is. */
   public int fullMask() {
-    return rules[0].fullMask();
+    return fullMask;
   }
 
   /** Returns the slot of one of a member's triggers. */

@@ -104,6 +104,16 @@ public record Rule(
     return levels.stream().mapToInt(Integer::intValue).toArray();
   }
 
+  /** The triggers with which a fresh instance can be kept. */
+  public List<Trigger> openingTriggers() {
+    return states.getFirst().on().stream()
+        .filter(line ->
+            line.target() == Transition.STAY ? !line.assignments().isEmpty() : line.target() >= 0)
+        .flatMap(line -> line.triggers().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Whether some line sets a variable from {@code time}. */
   public boolean storesTimes() {
     return states.stream()

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     gone
  * @param adjusts whether an edit of only messages and limits applies in place. It is false for a
  *     change that release 0.1.0 made, where every new key was a new version
+ * @param placesByOwnKey whether a version that starts here may be {@linkplain OwnKeys placed by its
+ *     own key}. No version ever changes its places
  */
 public record AppliedRules(
     RuleSet rules,
@@ -30,7 +32,8 @@ public record AppliedRules(
     Map<Integer, Long> earlyStopsNs,
     Map<String, String> suspended,
     @Nullable List<String> removed,
-    boolean adjusts) {
+    boolean adjusts,
+    boolean placesByOwnKey) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
@@ -42,12 +45,18 @@ public record AppliedRules(
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
-    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts);
+    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts, false);
   }
 
   /** A whole set of rules. */
   public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {
     this(rules, fromNs, acceptedTypes, Set.of(), null, true);
+  }
+
+  /** Returns this change with another {@link #placesByOwnKey}. */
+  public AppliedRules placingByOwnKey(boolean isOn) {
+    return new AppliedRules(
+        rules, fromNs, acceptedTypes, retired, earlyStopsNs, suspended, removed, adjusts, isOn);
   }
 
   /** Rules that have been in force for ever, as in a check of a file. */

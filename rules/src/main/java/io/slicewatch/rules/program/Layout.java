@@ -25,17 +25,25 @@ import java.util.Set;
  * <p>The order is chosen greedily: next comes the parameter that most triggers bind, of those
  * triggers that bind all before it. Ties go to the one in the smallest level, then to the order
  * written.
+ *
+ * <p>A rule may instead be placed by its {@linkplain OwnKeys own key}, which then has all 64 bits.
  */
 public final class Layout {
   private static final int LEADING_BITS = 32;
 
+  private final int ownParameter;
   private final int[] order;
   private final int[] bits;
   private final Set<Trigger> readers;
 
   /** Lays out a rule. */
   public Layout(Rule rule) {
-    this.order = chooseOrder(rule);
+    this(rule, OwnKeys.NONE);
+  }
+
+  Layout(Rule rule, int ownParameter) {
+    this.ownParameter = ownParameter;
+    this.order = ownParameter == OwnKeys.NONE ? chooseOrder(rule) : new int[] {ownParameter};
     this.readers = findReaders(rule);
     this.bits = new int[order.length];
     int shares = order.length - (readers.isEmpty() ? 1 : 0);
@@ -47,7 +55,16 @@ public final class Layout {
     }
   }
 
-  /** The parameters' indexes, leading parameter first. The caller must not change the array. */
+  /** The one of several parameters by which alone the rule is placed, or -1. */
+  public int ownParameter() {
+    return ownParameter;
+  }
+
+  boolean hasReaders() {
+    return !readers.isEmpty();
+  }
+
+  /** The parameters that give a position's bits, leading one first. The caller must not change the array. */
   public int[] order() {
     return order;
   }

@@ -50,6 +50,7 @@ final class Linker {
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
+    int firstNew = versions.size();
     if (change.adjusts() && !isPastFirstRelease) {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
@@ -76,7 +77,17 @@ final class Linker {
     }
     change.earlyStopsNs().forEach((index, stopNs) -> versions.get(index).stopAt(stopNs));
     draining.removeIf(version -> version.untilNs != Long.MAX_VALUE);
+    if (change.placesByOwnKey()) {
+      place(versions.subList(firstNew, versions.size()));
+    }
     connect(timeNs);
+  }
+
+  private void place(List<VersionHistory> started) {
+    if (started.stream().anyMatch(version -> version.latest.parameters().size() > 1)) {
+      OwnKeys ownKeys = new OwnKeys(current.values().stream().map(each -> each.latest).toList());
+      started.forEach(version -> version.ownParameter = ownKeys.of(version.latest));
+    }
   }
 
   /** A suspended rule runs as if it had been removed, and a resumed one as if it were new. */

@@ -70,7 +70,7 @@ public final class RuleVersion {
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
     this.levels = written.levels();
-    this.layout = new Layout(written);
+    this.layout = new Layout(written, history.ownParameter);
     this.variables = new Variables(written.variables());
     this.latestRoutes = new Route[written.triggers().size()];
     for (VersionHistory.Connection each : history.connections) {

@@ -53,6 +53,7 @@ final class VersionHistory {
   /** The text that was applied last. */
   Rule latest;
 
+  int ownParameter = OwnKeys.NONE;
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
   long removedNs = Long.MAX_VALUE;

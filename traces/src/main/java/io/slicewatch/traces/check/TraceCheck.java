@@ -11,6 +11,7 @@ import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -87,7 +88,7 @@ public final class TraceCheck {
   public TraceCheck(
       RuleSet rules, TraceOptions options, OptionalLong untilNs, Resources resources) {
 
-    this.program = Program.of(rules);
+    this.program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(Sieve.IS_ON)), 0);
     this.rules = rules.rules();
     this.options = options;
     this.untilNs = untilNs;
