@@ -27,25 +27,53 @@ final class FamilyTerms {
 
   private static final class Member {
     final int rule;
+    final int fullMask;
+    final boolean isWide;
+    final int[] parentMasks;
     final RaceTerms races;
     Interest interest = Interest.IDLE;
     boolean hasEngineRows;
     @Nullable KeptBindings raced;
     @Nullable KeptBindings doubted;
 
-    Member(int rule, RaceTerms races) {
-      this.rule = rule;
-      this.races = races;
+    Member(RuleFamily family, int index, Engine engine) {
+      this.rule = family.rule(index).index();
+      this.fullMask = family.rule(index).fullMask();
+      this.isWide = (family.wide >>> index & 1) != 0;
+      this.parentMasks = isWide || family.wide == 0 ? family.parentMasks() : new int[0];
+      this.races = new RaceTerms(engine.races(), rule);
     }
 
-    boolean keeps(int mask, int hash) {
+    int hash(BatchMatches batch, int match) {
+      return isWide ? batch.wideHash(match) : (int) batch.hashes[match];
+    }
+
+    /** Whether the engine keeps more than a row about a match's binding, or about its parent. */
+    boolean keeps(BatchMatches batch, int match) {
+      boolean keeps = keeps(fullMask, hash(batch, match));
+      for (int i = 0; (raced != null || doubted != null) && i < parentMasks.length; i++) {
+        keeps |= keeps(parentMasks[i], batch.parentHash(match, i));
+      }
+      return keeps;
+    }
+
+    private boolean keeps(int mask, int hash) {
       return (raced != null && raced.mayHave(mask, hash))
           || (doubted != null && doubted.mayHave(mask, hash));
+    }
+
+    void markKept(int mask, int[] hashes, int count, boolean[] marks) {
+      for (int i = 0; i < count; i++) {
+        marks[i] |= keeps(mask, hashes[i]);
+      }
     }
   }
 
   final RuleFamily family;
   final Rivalries rivalries;
+
+  /** The members that parents' events reach. */
+  final long children;
 
   /** The members that are in the pass. */
   long active;
@@ -91,6 +119,7 @@ final class FamilyTerms {
     this.engine = engine;
     this.rings = rings;
     this.parentMasks = family.parentMasks();
+    this.children = family.wide == 0 ? -1 : family.wide;
     this.rivalries = new Rivalries(family, member -> member(member).races, engine.sources());
     this.members = new Member[family.size()];
   }
@@ -101,7 +130,7 @@ final class FamilyTerms {
   }
 
   private Member addMember(int index) {
-    Member member = new Member(rule(index), new RaceTerms(engine.races(), rule(index)));
+    Member member = new Member(family, index, engine);
     members[index] = member;
     return member;
   }
@@ -198,52 +227,62 @@ final class FamilyTerms {
     return wanting;
   }
 
-  /** Returns those of some members for which the engine holds a match's binding, or its parent. */
+  /**
+   * Returns those of some members for which the engine holds a match's binding, or its parent. The
+   * match must have the keys of all of them.
+   */
   long heldByEngine(long some, BatchMatches batch, int match) {
     long found = 0;
-    int hash = (int) batch.hashes[match];
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
+      int at = member.isWide ? batch.wideKeyAt(match) : batch.keyAt(match);
       boolean hasRow =
           member.hasEngineRows
-              && rings.engineHasRow(member.rule, hash, batch.keyBytes(match), batch.keyAt(match));
-      found |= hasRow || keeps(member, batch, match) ? Long.lowestOneBit(rest) : 0;
+              && rings.engineHasRow(
+                  member.rule, member.hash(batch, match), batch.keyBytes(match), at);
+      found |= hasRow || member.keeps(batch, match) ? Long.lowestOneBit(rest) : 0;
     }
     return found;
   }
 
-  /** Marks at least the first so many heads for which {@link #heldByEngine} gives any member. */
-  void markHeld(
-      long some, MatchWindow window, int[] heads, int[] hashes, int count, boolean[] marks) {
+  /** Marks at least those of the first so many heads for which that gives any member. */
+  void markHeld(long some, MatchWindow window, int[] heads, int count, boolean[] marks) {
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
+      int[] hashes = window.keyHashes(heads, count, member.isWide);
       if (member.hasEngineRows) {
         rings.markEngineRows(member.rule, hashes, count, marks);
       }
-      for (int i = 0; (member.raced != null || member.doubted != null) && i < count; i++) {
-        marks[i] |= keeps(member, window.batch(heads[i]), window.match(heads[i]));
+      if (member.raced != null || member.doubted != null) {
+        member.markKept(member.fullMask, hashes, count, marks);
+        for (int i = 0; i < member.parentMasks.length; i++) {
+          member.markKept(member.parentMasks[i], window.parentHashes(heads, count, i), count, marks);
+        }
       }
     }
   }
 
-  /** Marks those of the first so many heads that {@link #hasBusyParent}. */
+  /** Marks those of the first so many heads that are {@link #underBusyParent}. */
   void markBusyParents(MatchWindow window, int[] heads, int count, boolean[] marks) {
-    for (int i = 0; busyBits != 0 && i < count; i++) {
-      marks[i] |= hasBusyParent(window.batch(heads[i]), window.match(heads[i]));
+    for (int parent = 0; busyBits != 0 && parent < parentMasks.length; parent++) {
+      int[] hashes = window.parentHashes(heads, count, parent);
+      for (int i = 0; i < count; i++) {
+        marks[i] |= isBusy(parent, hashes[i]);
+      }
     }
   }
 
-  /** Whether the engine keeps more than a row about a match's binding. */
-  boolean keeps(int member, BatchMatches batch, int match) {
-    return keeps(member(member), batch, match);
-  }
-
-  private boolean keeps(Member member, BatchMatches batch, int match) {
-    boolean keeps = member.keeps(family.fullMask(), (int) batch.hashes[match]);
-    for (int i = 0; i < parentMasks.length; i++) {
-      keeps |= member.keeps(parentMasks[i], batch.parentHash(match, i));
+  /** Moves a member's instance for a match from the engine, unless that keeps more about it. */
+  void takeBack(int index, BatchMatches batch, int match) {
+    Member member = member(index);
+    if (!member.keeps(batch, match)) {
+      rings.takeBack(
+          member.rule,
+          batch.hashes[match],
+          batch.keyBytes(match),
+          member.isWide ? batch.wideKeyAt(match) : batch.keyAt(match),
+          member.isWide ? batch.wideKeyLength(match) : batch.keyLength(match));
     }
-    return keeps;
   }
 
   /**
@@ -270,16 +309,19 @@ final class FamilyTerms {
     }
   }
 
-  /** Whether a parent of a match's binding has an event in the pass. */
-  boolean hasBusyParent(BatchMatches batch, int match) {
-    for (int i = 0; busyBits != 0 && i < parentMasks.length; i++) {
-      int hash = batch.parentHash(match, i);
-      if ((busyBits >>> hash & 1) != 0
-          && busyParents.contains((long) i << Integer.SIZE | Integer.toUnsignedLong(hash))) {
-        return true;
+  /** Returns those of some members for which a match's binding has a parent with an event. */
+  long underBusyParent(long some, BatchMatches batch, int match) {
+    for (int i = 0; busyBits != 0 && (some & children) != 0 && i < parentMasks.length; i++) {
+      if (isBusy(i, batch.parentHash(match, i))) {
+        return some & children;
       }
     }
-    return false;
+    return 0;
+  }
+
+  private boolean isBusy(int parent, int hash) {
+    return (busyBits >>> hash & 1) != 0
+        && busyParents.contains((long) parent << Integer.SIZE | Integer.toUnsignedLong(hash));
   }
 
   void endPass() {

@@ -44,7 +44,10 @@ final class HandOvers {
         }
         if (members != 0) {
           int member = Long.numberOfTrailingZeros(members);
-          matching(entrance, members, Binding.of(entrance.route(member), block, event).keys());
+          Binding binding = Binding.of(entrance.route(member), block, event);
+          boolean isWide = entrance.isWhole() && (entrance.family.wide >>> member & 1) != 0;
+          int own = isWide ? 1 << entrance.family.ownParameter() : binding.mask();
+          matching(entrance, members, binding.project(own).keys());
         }
       }
     }

@@ -7,6 +7,7 @@ import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.WideKeys;
 import java.util.BitSet;
 
 /**
@@ -30,6 +31,7 @@ final class KeySteps {
   private final KeySums sums;
   private final int turn;
   private final RowImage row = new RowImage();
+  private final WideKeys wideKeys = new WideKeys();
   private PassTimes times;
 
   /** Whether the keys have been played before, and are known to be uneventful. */
@@ -37,6 +39,10 @@ final class KeySteps {
 
   // The key at work.
   private long place;
+
+  /** The position of an event that has the keys of all the members. */
+  private int widest;
+
   private boolean hasStepped;
 
   KeySteps(
@@ -81,12 +87,13 @@ final class KeySteps {
     BatchMatches batch = window.batch(head);
     int match = window.match(head);
     long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
-    eventful |= window.isOdd[head] || terms.hasBusyParent(batch, match) ? members : 0;
+    eventful |= window.isOdd[head] ? members : terms.underBusyParent(members, batch, match);
     if (needsRow(head) || eventful != 0 || terms.heldByEngine(members, batch, match) != 0) {
       find(head, terms);
       read(terms);
       window.order[0] = head;
-      conclude(head, terms, needsRow(head) ? 1 : 0, members, eventful);
+      widest = head;
+      conclude(head, terms, needsRow(head) ? 1 : 0, members, eventful | astray(terms, 1, members));
     }
   }
 
@@ -95,26 +102,29 @@ final class KeySteps {
     int head = window.heads[index];
     FamilyTerms terms = pass.families[window.entrances[head]];
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
-    long members = terms.membersOf(slots);
+    widest = window.widest(head, pass);
+    boolean isWide = pass.entrances[window.entrances[widest]].isWide();
+    long members = terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide);
     boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
-    boolean hasBusyParent = terms.hasBusyParent(window.batch(head), window.match(head));
+    long eventful = terms.underBusyParent(members, window.batch(widest), window.match(widest));
     find(head, terms);
     if (place == RingStore.NONE
         && mayBeIdle(head)
         && !mayRace
-        && !hasBusyParent
-        && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
+        && !isWide
+        && eventful == 0
+        && heldByEngine(terms, members) == 0) {
       return;
     }
     int count = window.groups.collect(index, 0);
-    boolean isUsual = !mayRace && !hasBusyParent && slots == window.summaries[head];
+    boolean isUsual = !mayRace && !isWide && eventful == 0 && slots == window.summaries[head];
     if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
       return;
     } else if (!window.haveOneKey(count)) {
       forwardEach(head, terms, window.collect(head, 0), members);
       return;
     }
-    long eventful = hasBusyParent ? members : 0;
+    eventful |= astray(terms, count, members);
     for (int i = 0; slots != window.summaries[head] && i < count; i++) {
       int position = window.order[i];
       eventful |= window.isOdd[position] ? pass.applying[window.entrances[position]] : 0;
@@ -136,16 +146,30 @@ final class KeySteps {
   private boolean takeAsSums(int head, FamilyTerms terms, int count, long members) {
     read(terms);
     long absent = members & ~row.shape.members;
-    if (absent != 0
-        && (!terms.mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
+    if (absent != 0 && (!terms.mayOpen || heldByEngine(terms, absent) != 0)) {
       return false;
     }
     undoLog.offer(head, row);
     hasStepped = sums.play(row, count, times);
-    if (put(head)) {
+    if (put()) {
       undoLog.keep();
     }
     return hasStepped;
+  }
+
+  private long heldByEngine(FamilyTerms terms, long members) {
+    return terms.heldByEngine(members, window.batch(widest), window.match(widest));
+  }
+
+  /** Returns the wide members, if a key's events and its row are of more than one binding. */
+  private long astray(FamilyTerms terms, int count, long members) {
+    long wide = members & terms.family.wide;
+    if (wide == 0) {
+      return 0;
+    }
+    window.wideKeys(widest, wideKeys);
+    boolean agree = place == RingStore.NONE || rings.hasWideKeys(place, wideKeys);
+    return agree && window.haveWideKeys(count, wideKeys, pass) ? 0 : wide;
   }
 
   /** Whether no event of a key has a line to try, or a deadline to race with. */
@@ -170,8 +194,7 @@ final class KeySteps {
   /** Plays the first so many of the window's order, for the members that stay uneventful. */
   private void conclude(int head, FamilyTerms terms, int count, long members, long known) {
     long absent = members & ~row.shape.members & ~known;
-    long held =
-        absent == 0 ? 0 : terms.heldByEngine(absent, window.batch(head), window.match(head));
+    long held = heldByEngine(terms, absent);
     long eventful = known | held;
     if (known != 0) {
       handOver(head, known);
@@ -184,7 +207,7 @@ final class KeySteps {
       read(terms);
       undoLog.offer(head, row);
     }
-    if (put(head)) {
+    if (put()) {
       undoLog.keep();
     }
     if (eventful != 0) {
@@ -196,14 +219,11 @@ final class KeySteps {
   }
 
   /** Stores the row that has been played, and tells whether there was any need. */
-  private boolean put(int head) {
+  private boolean put() {
     if (!hasStepped || (place == RingStore.NONE && row.shape.members == 0)) {
       return false;
     }
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    byte[] key = batch.keyBytes(match);
-    rings.put(window.hashes[head], place, key, batch.keyAt(match), batch.keyLength(match), row);
+    window.put(rings, widest, place, row, wideKeys);
     return true;
   }
 
@@ -343,11 +363,12 @@ final class KeySteps {
       members |= candidates & pass.applying[window.entrances[window.order[i]]];
     }
     window.sort(count);
+    widest = window.widest(head, pass);
     find(head, terms);
     read(terms);
     if (play(terms, count, members) != 0) {
       throw new IllegalStateException("a step could not be taken a second time");
     }
-    put(head);
+    put();
   }
 }

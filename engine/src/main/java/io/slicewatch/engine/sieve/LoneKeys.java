@@ -35,7 +35,6 @@ final class LoneKeys {
   // By key of the run.
   private final int[] heads = new int[RowRun.MOST];
   private final byte[][] bytes = new byte[RowRun.MOST][];
-  private final int[] keyHashes = new int[RowRun.MOST];
   private final int[] fieldsAt = new int[RowRun.MOST];
   private final int[] origins = new int[RowRun.MOST];
   private final long[] timesNs = new long[RowRun.MOST];
@@ -85,17 +84,19 @@ final class LoneKeys {
     long members = pass.applying[entrance];
     System.arraycopy(parted, from, heads, 0, count);
     gather(count);
-    terms.markBusyParents(window, heads, count, isLeft);
+    if ((members & terms.children) != 0) {
+      terms.markBusyParents(window, heads, count, isLeft);
+    }
     boolean needsRows = areDue || terms.hasDue;
     if (needsRows) {
       gatherKeys(count);
-      run.find(terms.family, count);
+      find(terms, areDue && (members & terms.family.wide) != 0, count);
     }
-    long lacking = needsRows ? 0 : members;
+    long lacking = areDue ? 0 : needsRows ? members & terms.family.wide : members;
     for (int i = 0; needsRows && i < count; i++) {
       lacking |= members & ~run.members(i);
     }
-    terms.markHeld(lacking, window, heads, keyHashes, count, isLeft);
+    terms.markHeld(lacking, window, heads, count, isLeft);
     if (areDue) {
       step(pass.entrances[entrance], terms, members, count);
     } else if (terms.hasDue) {
@@ -111,7 +112,6 @@ final class LoneKeys {
   private void gather(int count) {
     for (int i = 0; i < count; i++) {
       run.hashes[i] = window.hashes[heads[i]];
-      keyHashes[i] = (int) run.hashes[i];
       timesNs[i] = window.timesNs[heads[i]];
       isLeft[i] = (window.summaries[heads[i]] & MatchWindow.UNUSUAL) != 0;
     }
@@ -133,6 +133,21 @@ final class LoneKeys {
       sum += run.keys[i][run.keysAt[i]] + run.keys[i][run.keysAt[i] + run.keyLengths[i]];
     }
     window.touched += sum;
+  }
+
+  private void find(FamilyTerms terms, boolean areWide, int count) {
+    for (int i = 0; areWide && i < count; i++) {
+      BatchMatches batch = window.batch(heads[i]);
+      int match = window.match(heads[i]);
+      run.wideKeys[i] = run.keys[i];
+      run.wideKeysAt[i] = batch.wideKeyAt(match);
+      run.wideKeyLengths[i] = batch.wideKeyLength(match);
+      run.wideHashes[i] = batch.wideHash(match);
+    }
+    run.find(terms.family, count, areWide);
+    for (int i = 0; areWide && i < count; i++) {
+      isLeft[i] |= !run.hasWideKeys(i);
+    }
   }
 
   private void checkDeadlines(int count) {

@@ -6,6 +6,9 @@ import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.order.TimeSort;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.WideKeys;
+import io.slicewatch.engine.rings.RowRun;
 import java.util.Arrays;
 
 /**
@@ -21,7 +24,7 @@ final class MatchWindow {
   /** What the arrays take for each match, with those of the sort and the table. */
   private static final int BYTES_PER_MATCH = 76;
 
-  private static final int LINKED_TOGETHER = 256;
+  private static final int LINKED_TOGETHER = RowRun.MOST;
   private static final int USUAL_EVENT_BYTES = 40;
 
   long[] hashes = {};
@@ -297,6 +300,65 @@ final class MatchWindow {
       isSame &= batch(order[i]).hasKey(match(order[i]), key, at, length);
     }
     return isSame;
+  }
+
+  /** Returns the engine's hashes of some matches' keys, good until the next such call. */
+  int[] keyHashes(int[] positions, int count, boolean areWide) {
+    for (int i = 0; i < count; i++) {
+      int position = positions[i];
+      entries[i] = areWide ? batch(position).wideHash(match(position)) : (int) hashes[position];
+    }
+    return entries;
+  }
+
+  /** Does the same for one of their parents. */
+  int[] parentHashes(int[] positions, int count, int parent) {
+    for (int i = 0; i < count; i++) {
+      entries[i] = batch(positions[i]).parentHash(match(positions[i]), parent);
+    }
+    return entries;
+  }
+
+  /** Returns one of a key's positions whose event has wide keys, or else its head. */
+  int widest(int head, PassTerms pass) {
+    int position = pass.families[entrances[head]].family.wide == 0 ? NONE : head;
+    while (position != NONE && !pass.entrances[entrances[position]].isWide()) {
+      position = previous[position];
+    }
+    return position == NONE ? head : position;
+  }
+
+  /** Stores the row of a match's key. */
+  void put(RingStore rings, int position, long place, RowImage row, WideKeys scratch) {
+    BatchMatches batch = batch(position);
+    int match = match(position);
+    byte[] key = batch.keyBytes(match);
+    WideKeys wide = row.shape.isWide ? wideKeys(position, scratch) : null;
+    rings.put(hashes[position], place, key, batch.keyAt(match), batch.keyLength(match), row, wide);
+  }
+
+  /** Points at a match's wide keys. */
+  WideKeys wideKeys(int position, WideKeys into) {
+    BatchMatches batch = batch(position);
+    int match = match(position);
+    into.set(
+        batch.keyBytes(match), batch.wideKeyAt(match), batch.wideKeyLength(match), batch.wideHash(match));
+    return into;
+  }
+
+  /** Whether those of the first so many of {@link #order} that have wide keys have these. */
+  boolean haveWideKeys(int count, WideKeys keys, PassTerms pass) {
+    boolean areSame = true;
+    for (int i = 0; i < count; i++) {
+      BatchMatches batch = batch(order[i]);
+      int at = batch.wideKeyAt(match(order[i]));
+      int end = at + batch.wideKeyLength(match(order[i]));
+      areSame &=
+          !pass.entrances[entrances[order[i]]].isWide()
+              || Arrays.equals(
+                  keys.bytes, keys.at, keys.at + keys.length, batch.keyBytes(match(order[i])), at, end);
+    }
+    return areSame;
   }
 
   BatchMatches batch(int position) {

@@ -6,7 +6,6 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -165,7 +164,7 @@ final class SievePass {
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
     if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window);
+      sieve.undoLog.undo(rings, window, terms);
     }
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
@@ -330,18 +329,9 @@ final class SievePass {
     for (int i = 0; i < steps.returning.size(); i++) {
       int head = steps.returning.get(i);
       FamilyTerms family = terms.families[window.entrances[head]];
-      BatchMatches batch = window.batch(head);
-      int match = window.match(head);
+      int widest = window.widest(head, terms);
       for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
-        int member = Long.numberOfTrailingZeros(rest);
-        if (!engine.isInterrupted(family.rule(member)) && !family.keeps(member, batch, match)) {
-          rings.takeBack(
-              family.rule(member),
-              window.hashes[head],
-              batch.keyBytes(match),
-              batch.keyAt(match),
-              batch.keyLength(match));
-        }
+        family.takeBack(Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
       }
     }
   }

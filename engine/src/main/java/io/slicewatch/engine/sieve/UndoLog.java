@@ -3,6 +3,7 @@ package io.slicewatch.engine.sieve;
 import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
 
 /** The rows that a pass has changed, as they were at the cut. */
@@ -43,13 +44,13 @@ final class UndoLog {
   }
 
   /** Puts every row back. */
-  void undo(RingStore rings, MatchWindow window) {
+  void undo(RingStore rings, MatchWindow window, PassTerms pass) {
     RowImage row = new RowImage();
     for (int at = 0, words; at < used; at += 1 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
       System.arraycopy(images, at + 1, row.words, 0, words);
-      put(rings, window, (int) images[at], row);
+      put(rings, window, window.widest((int) images[at], pass), row);
     }
     for (int i = 0; i < endedCount; i++) {
       int head = (int) ended[i];
@@ -57,19 +58,20 @@ final class UndoLog {
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
       }
-      put(rings, window, head, row);
+      put(rings, window, window.widest(head, pass), row);
     }
     clear();
   }
 
-  private static void put(RingStore rings, MatchWindow window, int head, RowImage row) {
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    long hash = window.hashes[head];
+  /** A pass ends a wide part only through an event that has its keys. */
+  private static void put(RingStore rings, MatchWindow window, int position, RowImage row) {
+    BatchMatches batch = window.batch(position);
+    int match = window.match(position);
+    long hash = window.hashes[position];
     byte[] key = batch.keyBytes(match);
     int length = batch.keyLength(match);
     long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
-    rings.put(hash, place, key, batch.keyAt(match), length, row);
+    window.put(rings, position, place, row, new WideKeys());
   }
 
   long bytes() {
