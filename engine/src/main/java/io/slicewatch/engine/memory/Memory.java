@@ -83,13 +83,12 @@ public final class Memory {
   /** Copies from memory into an array. */
   public static void read(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > SHORT_COPY_BYTES) {
+    if (last < 0 || length > THREE_WORDS) {
       readAnyLength(address, bytes, offset, length);
       return;
     }
-    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
-      WORD.set(bytes, offset + at, getLong(address + at));
-    }
+    WORD.set(bytes, offset, getLong(address));
+    WORD.set(bytes, offset + (last >>> 1), getLong(address + (last >>> 1)));
     WORD.set(bytes, offset + last, getLong(address + last));
   }
 
@@ -138,12 +137,18 @@ public final class Memory {
   }
 
   private static void readAnyLength(long address, byte[] bytes, int offset, int length) {
-    if (length >= Long.BYTES) {
+    int last = length - Long.BYTES;
+    if (length > SHORT_COPY_BYTES) {
       MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, offset, length);
-      return;
-    }
-    for (int i = 0; i < length; i++) {
-      bytes[offset + i] = getByte(address + i);
+    } else if (last >= 0) {
+      for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+        WORD.set(bytes, offset + at, getLong(address + at));
+      }
+      WORD.set(bytes, offset + last, getLong(address + last));
+    } else {
+      for (int i = 0; i < length; i++) {
+        bytes[offset + i] = getByte(address + i);
+      }
     }
   }
 

@@ -18,6 +18,6 @@ public interface EngineRows {
   /** Removes an instance that has just been read. */
   void remove(int rule, byte[] key, int at);
 
-  /** Sends rows to disk, idle or not, while they are over their share of the memory. */
-  void spill();
+  /** Runs a task that adds rows which nobody is using. They go to disk if memory is full. */
+  void addIdle(Runnable adding);
 }

@@ -28,8 +28,23 @@ final class RingFetcher {
     this.pages = pages;
   }
 
-  /** Fetches the buckets of some rows' hashes, and with {@code rows} the rows too. */
-  void fetch(long[] rowHashes, int from, int to, boolean rows) {
+  /** Fetches the buckets that may have, or get, the entries of up to {@link #MOST} rows. */
+  void fetchBuckets(long[] rowHashes, int count) {
+    for (int i = 0; i < count; i++) {
+      buckets[i] = index.home(RingStore.indexHash(rowHashes[i]));
+    }
+    load(buckets, count);
+    int others = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = RingStore.indexHash(rowHashes[i]);
+      lines[others] = Buckets.other(buckets[i], hash);
+      others += Buckets.oneIfOtherIsNeeded(loaded[i], hash);
+    }
+    load(lines, others);
+  }
+
+  /** Fetches the buckets of any number of hashes, and their rows. */
+  void fetch(long[] rowHashes, int from, int to) {
     for (int start = from; start < to; start += MOST) {
       lookups = Math.min(MOST, to - start);
       for (int i = 0; i < lookups; i++) {
@@ -37,8 +52,7 @@ final class RingFetcher {
         hashes[i] = hash;
         buckets[i] = index.home(hash);
       }
-      int found = probe(probe(0));
-      fetchRows(rows ? found : 0);
+      fetchRows(probe(probe(0)));
     }
   }
 

@@ -134,10 +134,12 @@ final class RingPages {
     }
   }
 
-  /** See {@link Slabs#settle}. */
-  void settle(RingPage page) {
-    page.block = slabs.settleRun(page.block, page.bytes);
+  /** Does what {@link Slabs#settle} does, and tells whether the page has moved. */
+  boolean settle(RingPage page) {
+    int before = page.block;
+    page.block = slabs.settleRun(before, page.bytes);
     page.base = slabs.address(page.block);
+    return page.block != before;
   }
 
   long heapBytes() {

@@ -78,7 +78,7 @@ public final class RingRestore {
       switch (in.readByte()) {
         case RingSnapshot.SHAPE -> readShape(in);
         case RingSnapshot.SOURCE -> readSource(in);
-        case RingSnapshot.ROWS -> readRows(in);
+        case RingSnapshot.ROWS -> engineRows.addIdle(() -> readRows(in));
         default -> throw new IllegalArgumentException("a snapshot has rows of an unknown kind");
       }
     }
@@ -179,12 +179,11 @@ public final class RingRestore {
       }
       keyStarts[some] = in.position();
       if (rings != null && own != null) {
-        rings.fetcher.fetch(hashes, 0, some, false);
+        rings.fetcher.fetchBuckets(hashes, some);
       }
       for (int i = 0; i < some; i++) {
         readRow(bytes, first + i, i, rings);
       }
-      engineRows.spill();
     }
   }
 

@@ -115,7 +115,7 @@ public final class RingStore {
 
   /** Overlaps the cache misses that finding and putting some rows would have. */
   public void fetch(long[] hashes, int from, int to) {
-    fetcher.fetch(hashes, from, to, true);
+    fetcher.fetch(hashes, from, to);
   }
 
   /** Keys in one shard share the high bits of their hashes, and families differ only in those. */
@@ -215,7 +215,7 @@ public final class RingStore {
   RingPage lastPage(RowImage row, int keyLength) {
     RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.needsWidth(row));
     RingPage last = ring.last;
-    return last == null || last.isFull() ? pages.add(ring, null) : last;
+    return last == null || last.isFull() ? tidier.extend(ring) : last;
   }
 
   /** Adds a row to a page that has room, and returns its ref. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.ArrayDeque;
@@ -19,6 +20,9 @@ final class RingTidier {
   /** Handing a row over costs as much as expiring so many. */
   private static final int HAND_OVER_COST = 8;
 
+  /** So many rows are copied in the time that it takes to expire one. */
+  private static final int COPIES_PER_ROW = 4;
+
   private static final int LEAST_VISITS = 16;
   private static final int VISITS_PER_NEW_PAGE = 8;
 
@@ -31,6 +35,14 @@ final class RingTidier {
   private final RowImage image = new RowImage();
   private final long[] hashes = new long[RingFetcher.MOST];
   private final int[] numbers = new int[RingFetcher.MOST];
+
+  /** Keys are hashed in an array. This has room for the longest row. */
+  private final byte[] copy = new byte[16 << 10];
+
+  /** The rings that have had a page added, since those are the ones that pages leave. */
+  private final Deque<RowRing> growing = new ArrayDeque<>();
+
+  private int ringHand;
   private long appendedBefore;
   private long serialsBefore;
   private long rowsLeft;
@@ -52,14 +64,22 @@ final class RingTidier {
     }
   }
 
+  /** Gives a ring a new last page. */
+  RingPage extend(RowRing ring) {
+    growing.add(ring);
+    return store.pages.add(ring, null);
+  }
+
   void tidy() {
     long added = store.appended - appendedBefore;
     long newPages = store.pages.serials() - serialsBefore;
     rowsLeft = LEAST_ROWS + 2 * added;
-    for (RowRing ring : store.rings) {
-      for (RingPage page; rowsLeft > 0 && (page = ring.first) != null && isDone(page); ) {
-        drop(page);
-      }
+    while (!growing.isEmpty() && dropSpentPages(growing.getFirst())) {
+      growing.removeFirst();
+    }
+    for (int left = Math.min(store.rings.size(), LEAST_VISITS); left > 0; left--) {
+      ringHand = (ringHand + 1) % store.rings.size();
+      dropSpentPages(store.rings.get(ringHand));
     }
     long visits = Math.min(store.pages.count(), LEAST_VISITS + VISITS_PER_NEW_PAGE * newPages);
     for (RingPage page;
@@ -81,6 +101,14 @@ final class RingTidier {
     serialsBefore = store.pages.serials();
   }
 
+  /** Returns false if there was more to do than one call may. */
+  private boolean dropSpentPages(RowRing ring) {
+    for (RingPage page; rowsLeft > 0 && (page = ring.first) != null && isDone(page); ) {
+      drop(page);
+    }
+    return rowsLeft > 0;
+  }
+
   /** A ring's last page is about to get more rows, unless the hand finds it idle. */
   private static boolean isDone(RingPage page) {
     return page.next != null && page.ring.isSpent(page);
@@ -98,8 +126,8 @@ final class RingTidier {
         && page.rows <= page.capacity / (isIdle ? 2 : NEARLY_EMPTY)
         && ((before != null && !before.isFull()) || after.rows <= after.capacity / 2)) {
       pour(page);
-    } else {
-      store.pages.settle(page);
+    } else if (store.pages.settle(page)) {
+      rowsLeft -= page.count / COPIES_PER_ROW;
     }
   }
 
@@ -163,32 +191,42 @@ final class RingTidier {
   /** Only the engine's rows can go to disk. */
   private void evict(RingPage page) {
     rowsLeft -= (long) (HAND_OVER_COST - 1) * page.rows;
-    forEachRow(
-        page,
-        (number, hash) ->
-            store.handOver(hash, Integer.toUnsignedLong(RingPages.ref(page, number)), -1L));
-    store.pages.drop(page);
-    store.engineRows.spill();
+    store.engineRows.addIdle(() -> {
+      forEachRow(page, (number, hash) -> handOver(page, number, hash));
+      store.pages.drop(page);
+    });
+  }
+
+  private void handOver(RingPage page, int number, long hash) {
+    store.handOver(hash, Integer.toUnsignedLong(RingPages.ref(page, number)), -1L);
   }
 
   private void forEachRow(RingPage page, RowAction action) {
-    RowRing ring = page.ring;
     rowsLeft -= 1 + page.rows;
-    for (int next = 0, left = page.rows; left > 0; ) {
-      int count = 0;
-      for (; count < Math.min(left, hashes.length); next++) {
-        long row = page.address(next);
-        if (!RowRing.hasEnded(row)) {
-          key.load(ring, row);
-          hashes[count] = key.rowHash(ring, store.program);
-          numbers[count++] = next;
-        }
-      }
-      store.fetcher.fetch(hashes, 0, count, false);
+    for (int next = 0; next < page.count && page.rows > 0; ) {
+      int end = Math.min(page.count, next + Math.clamp(copy.length / page.rowBytes, 1, hashes.length));
+      int count = list(page, next, end);
+      store.fetcher.fetchBuckets(hashes, count);
       for (int i = 0; i < count; i++) {
         action.accept(numbers[i], hashes[i]);
       }
-      left -= count;
+      next = end;
     }
+  }
+
+  /** Lists some rows that have not ended, with their hashes, and returns how many they are. */
+  private int list(RingPage page, int from, int to) {
+    RowRing ring = page.ring;
+    Memory.read(page.address(from), copy, 0, (to - from) * page.rowBytes);
+    int count = 0;
+    for (int number = from; number < to; number++) {
+      numbers[count] = number;
+      count += RowRing.hasEnded(page.address(number)) ? 0 : 1;
+    }
+    for (int i = 0; i < count; i++) {
+      int at = (numbers[i] - from) * page.rowBytes + ring.keyAt;
+      hashes[i] = RowKey.hash(store.program, copy, at, ring.fullMask, ring.fullMask) ^ ring.shape.family.salt;
+    }
+    return count;
   }
 }

@@ -75,8 +75,8 @@ final class RowKey {
   }
 
   static int length(byte[] keys, int start, int mask) {
-    int at = start;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
+    int at = start + Keys.length(keys, start);
+    for (int rest = mask & (mask - 1); rest != 0; rest &= rest - 1) {
       at += Keys.length(keys, at);
     }
     return at - start;
@@ -84,6 +84,12 @@ final class RowKey {
 
   /** Combines the hashes of those keys that are {@code wanted}, out of all that are in a mask. */
   static long hash(Program program, byte[] keys, int start, int mask, int wanted) {
+    return wanted == 1
+        ? program.hashKey(keys, start, Keys.length(keys, start))
+        : hashSeveral(program, keys, start, mask, wanted);
+  }
+
+  private static long hashSeveral(Program program, byte[] keys, int start, int mask, int wanted) {
     long hash = 0;
     int at = start;
     for (int rest = mask; (rest & wanted) != 0; rest &= rest - 1) {

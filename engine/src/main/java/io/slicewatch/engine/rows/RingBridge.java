@@ -1,5 +1,8 @@
 package io.slicewatch.engine.rows;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.rings.EngineRows;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.rules.program.Line;
@@ -15,6 +18,11 @@ final class RingBridge implements EngineRows {
   private final Spiller spiller;
   private final BoundKeys keys = new BoundKeys();
   private final Row row = new Row();
+
+  /** While rows that are idle are being added, their pages. */
+  private @Nullable Set<Integer> idlePages;
+
+  private int lastPage;
 
   RingBridge(RowEngine engine, RowStore store, Spiller spiller) {
     this.engine = engine;
@@ -53,7 +61,12 @@ final class RingBridge implements EngineRows {
     }
     toRow(instance, table.run.rule, row);
     keys.view(instance.keyBytes, instance.keyAt, table.mask, table.run.program);
-    table.insert(keys, row, instance.variables);
+    int ref = table.append(keys, row, instance.variables);
+    table.link(ref, keys);
+    if (idlePages != null && RowStore.pageOf(ref) != lastPage) {
+      lastPage = RowStore.pageOf(ref);
+      idlePages.add(lastPage);
+    }
   }
 
   /** The row of an earlier instance stays for a while if it ended as one of a group. */
@@ -124,7 +137,12 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
-  public void spill() {
-    spiller.relieveInBulk();
+  public void addIdle(Runnable adding) {
+    Set<Integer> pages = new LinkedHashSet<>();
+    idlePages = pages;
+    lastPage = 0;
+    adding.run();
+    idlePages = null;
+    spiller.spillIfFull(pages);
   }
 }

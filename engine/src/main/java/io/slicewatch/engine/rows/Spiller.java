@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.Collection;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.races.Races;
@@ -67,15 +68,24 @@ final class Spiller {
     spill(PAGES_IN_STEP, true);
   }
 
-  /** Does the same after the rings have given up many rows that they have no room for. */
-  void relieveInBulk() {
-    spill(PAGES_IN_PAUSE, true);
-  }
-
   /** Does the same after a piece of what races or gaps keep. */
   void relieveAfterEntries() {
     packRaces.run();
     spillInPause(true);
+  }
+
+  /** Sends some pages to disk while memory is full, without waiting to find them idle. */
+  void spillIfFull(Collection<Integer> pages) {
+    if (budget == null) {
+      return;
+    }
+    report(budget);
+    for (int page : pages) {
+      if (budget.isFull() && store.pageIfLive(page) != null && !store.pages.isCold(page)) {
+        store.spill(page, budget.minFrozenBatch());
+        report(budget);
+      }
+    }
   }
 
   /** Also follows time, and a budget that other engines have tightened. */
