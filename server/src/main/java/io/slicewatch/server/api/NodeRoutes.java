@@ -6,6 +6,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -22,7 +23,7 @@ final class NodeRoutes {
 
   record Joined(String cluster, int node, Map<Integer, String> seeds) {}
 
-  record Drain(@Nullable Integer node, boolean cancel) {}
+  record Drain(@Nullable Integer node, @Nullable List<@Nullable Integer> nodes, boolean cancel) {}
 
   record Vouch(@Nullable Integer node, boolean restored) {}
 
@@ -40,7 +41,11 @@ final class NodeRoutes {
     return List.of(
         Route.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
         Route.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
+        Route.read(
+            "/v1/nodes/can-stop",
+            call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
         Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
+        Route.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
         Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
 
@@ -64,7 +69,22 @@ final class NodeRoutes {
   }
 
   private Answer drain(Drain drain) {
-    return carryOut(new Request.Drain(Call.required(drain.node(), "node"), drain.cancel()));
+    List<Integer> nodes = new ArrayList<>();
+    if (drain.nodes() != null) {
+      drain.nodes().forEach(node -> nodes.add(Call.required(node, "nodes")));
+    }
+    if (drain.node() != null || nodes.isEmpty()) {
+      nodes.add(Call.required(drain.node(), "node"));
+    }
+    return carryOut(new Request.Drain(nodes, drain.cancel()));
+  }
+
+  private Answer canStop(int node) {
+    Survey survey = Survey.take(cluster, _ -> true);
+    if (survey.view().notReady() == null && node >= survey.map().control().nextNode()) {
+      throw HttpFailure.badRequest("the cluster has no node " + node);
+    }
+    return Answer.json(StopCheck.of(survey, node));
   }
 
   private Answer override(Gone gone) {
@@ -72,12 +92,22 @@ final class NodeRoutes {
     return carryOut(new Request.OverrideVoters(Call.required(gone.nodes(), "nodes")));
   }
 
+  private Answer giveUp(Gone gone) {
+    refuseBesideOtherRelease();
+    List<Integer> nodes = Call.required(gone.nodes(), "nodes");
+    nodes.forEach(node -> Call.required(node, "nodes"));
+    if (nodes.isEmpty()) {
+      throw HttpFailure.badRequest("name the nodes whose disks are gone");
+    }
+    return carryOut(new Request.GiveUpDisks(nodes));
+  }
+
   private Answer vouch(Vouch vouch) {
     refuseBesideOtherRelease();
     return carryOut(new Request.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
   }
 
-  /** Both would take running nodes for lost. */
+  /** These would take running nodes for lost. */
   private void refuseBesideOtherRelease() {
     if (cluster.hearsOtherRelease()) {
       throw HttpFailure.badRequest("nothing was changed: " + Waits.OTHER_RELEASE);
