@@ -1,11 +1,10 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.LongToIntFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,11 +114,11 @@ final class RingPage {
   }
 
   /** Takes in the row that has just been written after the last. */
-  void admit(long row, long[] words, long weight) {
+  void admit(long row, long[] words, long hashes) {
     count++;
     rows++;
     ring.rows++;
-    addTerms(row, words, weight);
+    addTerms(row, words, hashes);
     int[] timedStamps = ring.timedStamps;
     if (timedStamps.length == 1) {
       widen(0, words[2 * timedStamps[0]]);
@@ -157,13 +156,13 @@ final class RingPage {
   boolean mayOverwrite(int number, RowImage row) {
     return ring.shape.id == row.shape.id
         && (claims == null || number >= claims.rows)
-        && (ring.isWide || !RowRing.needsWidth(row))
+        && (ring.isFar || !RowRing.hasFarStamps(row))
         && (ring.timedStamps.length == 0 || ring.hasTimers(address(number), row.words));
   }
 
-  void end(int number, long weight) {
+  void end(int number, long hashes) {
     long row = address(number);
-    removeTerms(row, weight);
+    removeTerms(row, hashes);
     RowRing.markEnded(row);
     rows--;
     ring.rows--;
@@ -179,31 +178,31 @@ final class RingPage {
     }
   }
 
-  void addTerms(long row, long[] words, long weight) {
-    ring.sums.add(row, words, weight);
+  void addTerms(long row, long[] words, long hashes) {
+    ring.sums.add(row, words, hashes);
     if (sums != null) {
-      sums.add(row, weight);
+      sums.add(row, hashes, 1);
     }
   }
 
-  void removeTerms(long row, long weight) {
-    ring.sums.add(row, -weight);
+  void removeTerms(long row, long hashes) {
+    ring.sums.add(row, hashes, -1);
     if (sums != null) {
-      sums.add(row, -weight);
+      sums.add(row, hashes, -1);
     }
   }
 
   /**
-   * Returns the page's share of its ring's sums, given the hash of a row's keys. Only a page that
+   * Returns the page's share of its ring's sums, given each row's hashes. Only a page that
    * has expired for one rule and not for another keeps these for long.
    */
-  RowSums sums(LongToIntFunction keysHash) {
+  RowSums sums(LongUnaryOperator hashesOfRow) {
     if (sums == null) {
       sums = new RowSums(ring);
       for (int number = 0; number < count; number++) {
         long row = address(number);
         if (!RowRing.hasEnded(row)) {
-          sums.add(row, DigestTerms.weight(keysHash.applyAsInt(row), 0));
+          sums.add(row, hashesOfRow.applyAsLong(row), 1);
         }
       }
     }

@@ -1,12 +1,13 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
-import java.util.function.LongToIntFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ final class RingPart {
 
   /** Its member's bit. */
   final long bit;
+
+  /** Whether the rule's keys are the wide ones. */
+  final boolean isWide;
 
   /** It is -1 for a slot that the rule does not have. */
   final int[] triggerBySlot = new int[RuleFamily.MOST_SLOTS];
@@ -53,6 +57,7 @@ final class RingPart {
     this.cuts = cuts;
     this.rule = version.index();
     this.bit = 1L << part.member();
+    this.isWide = (bit & family.wide) != 0;
     this.timed = part.durationNs() > 0 ? Arrays.binarySearch(ring.timedStamps, part.entered()) : -1;
     Arrays.setAll(triggerBySlot, slot -> family.trigger(slot, part.member()));
     this.multipliers = new long[ring.shape.numbers];
@@ -72,6 +77,12 @@ final class RingPart {
 
   long cutNs() {
     return cuts.of(rule);
+  }
+
+  /** Shows one of its instances, given the row's words and keys. */
+  void read(Program program, long[] words, RowKey key, RingInstance into) {
+    into.read(program.rule(rule), part, words, ring.stamps, triggerBySlot);
+    into.setKey(key.bytes, isWide ? 0 : RowKey.start(key.bytes, 0, ring.ownMask));
   }
 
   boolean hasTimer() {
@@ -201,10 +212,10 @@ final class RingPart {
   }
 
   /**
-   * Returns what the live instances add to the rule's digest, given the hash of a row's keys. That
+   * Returns what the live instances add to the rule's digest, given each row's hashes. That
    * is what all the rows add, less those that have expired.
    */
-  long digest(LongToIntFunction keysHash) {
+  long digest(LongUnaryOperator hashesOfRow) {
     RingPage first = ring.first;
     if (first == null || cutNs() == RingCuts.STOPPED) {
       return 0;
@@ -217,9 +228,9 @@ final class RingPart {
         continue;
       }
       if (isSpent(page)) {
-        digest -= digest(page.sums(keysHash));
+        digest -= digest(page.sums(hashesOfRow));
       } else if (firstDeadlineNs(page) <= cutNs() || lastDeadlineNs(page) == Timer.NEVER) {
-        digest += correction(page, keysHash);
+        digest += correction(page, hashesOfRow);
       }
     }
     return digest;
@@ -234,15 +245,15 @@ final class RingPart {
 
   /** Sums the weights of some rows' instances, each times 1 or a timed stamp's time. */
   private long weights(RowSums sums, int times) {
-    long sum = (2 * initialHash + 1) * sums.of(times, -1);
+    long sum = (2 * initialHash + 1) * sums.of(isWide, times, -1);
     for (int number = 0; number < multipliers.length; number++) {
-      sum += 2 * multipliers[number] * sums.of(times, number);
+      sum += 2 * multipliers[number] * sums.of(isWide, times, number);
     }
     return sum;
   }
 
   /** Returns by how much a page's rows differ from that. */
-  private long correction(RingPage page, LongToIntFunction keysHash) {
+  private long correction(RingPage page, LongUnaryOperator hashesOfRow) {
     long correction = 0;
     for (int number = 0; number < page.count; number++) {
       long row = page.address(number);
@@ -255,7 +266,7 @@ final class RingPart {
           variablesHash += multipliers[i] * ring.number(row, i);
         }
         correction +=
-            DigestTerms.weight(keysHash.applyAsInt(row), variablesHash) * (factor - assumed);
+            DigestTerms.weight(RowSums.hash(hashesOfRow.applyAsLong(row), isWide), variablesHash) * (factor - assumed);
       }
     }
     return correction;

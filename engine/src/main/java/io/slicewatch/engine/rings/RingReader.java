@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.Entrance;
@@ -40,12 +41,17 @@ public final class RingReader {
   /** Returns the instance with exactly this binding, if it is here. */
   public @Nullable RingInstance find(int rule, Binding binding) {
     List<RingPart> parts = store.partsOf(rule);
-    if (parts.isEmpty() || binding.mask() != parts.getFirst().ring.fullMask) {
-      return null;
-    }
-    RuleFamily family = parts.getFirst().ring.shape.family;
-    byte[] keys = binding.keys();
-    long hash = RowKey.hash(store.program, keys, 0, binding.mask(), binding.mask()) ^ family.salt;
+    return parts.isEmpty() || binding.mask() != store.program.rule(rule).fullMask()
+        ? null
+        : findContaining(parts.getFirst(), binding);
+  }
+
+  /** Finds a rule's instance that contains a binding, which has the family's own keys. */
+  private @Nullable RingInstance findContaining(RingPart any, Binding binding) {
+    RuleFamily family = any.ring.shape.family;
+    byte[] keys = (any.isWide ? binding.project(any.ring.ownMask) : binding).keys();
+    int mask = family.fullMask();
+    long hash = RowKey.hash(store.program, keys, 0, mask, mask) ^ family.salt;
     long place = store.find(hash, family, keys, 0, keys.length);
     if (place == RingStore.NONE) {
       return null;
@@ -53,7 +59,9 @@ public final class RingReader {
     RingPage page = store.pages.of((int) place);
     long row = page.address(RingPages.numberOf((int) place));
     for (RingPart part : page.ring.parts) {
-      if (part.rule == rule && part.isLive(row)) {
+      if (part.rule == any.rule
+          && part.isLive(row)
+          && (!part.isWide || key.isChild(page.ring, row, binding))) {
         return read(part, row);
       }
     }
@@ -67,7 +75,7 @@ public final class RingReader {
       for (Entrance entrance : store.families().entrances(block.type(event))) {
         if (entrance.isWhole() && reachesAny(entrance, rules)) {
           hashes = count < hashes.length ? hashes : Arrays.copyOf(hashes, 2 * count);
-          hashes[count++] = hash(entrance.anyRoute(), block, event) ^ entrance.family.salt;
+          hashes[count++] = hash(entrance, block, event) ^ entrance.family.salt;
         }
       }
     }
@@ -83,14 +91,17 @@ public final class RingReader {
     return false;
   }
 
-  private long hash(Route route, EventBlock block, int event) {
+  private long hash(Entrance entrance, EventBlock block, int event) {
+    Route route = entrance.anyRoute();
+    RuleFamily family = entrance.family;
+    boolean isWide = route.rule().fullMask() != family.fullMask();
     byte[] bytes = block.bytes(event);
     int fields = route.type().fieldTypes().length;
     offsets = fields <= offsets.length ? offsets : new int[fields];
     route.type().locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
     long hash = 0;
-    for (int parameter = 0; parameter < route.rule().parameterCount(); parameter++) {
-      int at = offsets[route.fieldOf(parameter)];
+    for (int rest = isWide ? 1 << family.ownParameter() : family.fullMask(); rest != 0; rest &= rest - 1) {
+      int at = offsets[route.fieldOf(Integer.numberOfTrailingZeros(rest))];
       hash = Binding.combine(hash, store.program.hashKey(bytes, at, Keys.length(bytes, at)));
     }
     return hash;
@@ -98,13 +109,11 @@ public final class RingReader {
 
   /** Visits the instances whose bindings contain one. */
   public void forEachContaining(int rule, Binding binding, Consumer<RingInstance> visitor) {
-    RingInstance exact = find(rule, binding);
-    if (exact != null) {
-      visitor.accept(exact);
-    }
     for (RingPart part : store.partsOf(rule)) {
       RowRing ring = part.ring;
-      if (binding.mask() == ring.fullMask) {
+      int ownMask = part.isWide ? ring.ownMask : ring.shape.family.fullMask();
+      if ((ownMask & ~binding.mask()) == 0) {
+        Optional.ofNullable(findContaining(part, binding)).ifPresent(visitor);
         return;
       }
       for (RingPage page : ChildSearch.pagesThatMayHave(store, ring, binding, -1)) {
@@ -138,13 +147,7 @@ public final class RingReader {
     RowRing ring = part.ring;
     ring.read(row, image.words);
     key.load(ring, row);
-    instance.read(
-        store.program.rule(part.rule),
-        part.part,
-        image.words,
-        ring.shape.stamps,
-        part.triggerBySlot);
-    instance.setKey(key.bytes, 0);
+    part.read(store.program, image.words, key, instance);
     return instance;
   }
 
@@ -155,7 +158,7 @@ public final class RingReader {
       digest +=
           part.digest(row -> {
             key.load(part.ring, row);
-            return (int) key.rowHash(part.ring, store.program);
+            return key.digestHashes(part.ring, store.program, key.rowHash(part.ring, store.program));
           });
     }
     return digest;
@@ -216,8 +219,8 @@ public final class RingReader {
     for (int left = others; RowRing.hasEnded(page.address(number)) || left-- > 0; ) {
       number++;
     }
-    key.load(part.ring, page.address(number));
-    RuleVersion rule = store.program.rule(part.rule);
-    return key.positions(store.program, rule.layout(), rule.fullMask(), key.bytes, 0).first();
+    RowRing ring = part.ring;
+    key.load(ring, page.address(number));
+    return key.positions(store.program, ring.layout(), ring.keyMask, key.bytes, 0).first();
   }
 }

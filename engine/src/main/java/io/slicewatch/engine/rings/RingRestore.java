@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import java.util.Objects;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Bytes;
@@ -42,6 +43,7 @@ public final class RingRestore {
   private final boolean overlaps;
   private final RingInstance instance = new RingInstance();
   private final RowKey key = new RowKey();
+  private final WideKeys wide = new WideKeys();
   private final RowImage image = new RowImage();
   private final long[] hashes = new long[RingFetcher.MOST];
   private final int[] keyStarts = new int[RingFetcher.MOST + 1];
@@ -52,6 +54,12 @@ public final class RingRestore {
   private int[] sourceByNumber = {};
   private List<SavedPart> parts = List.of();
   private int stamps;
+  private int keyMask;
+  private int ownMask;
+
+  /** A rule that has all the keys of those rows. */
+  private @Nullable RuleVersion widest;
+
   private Column[] columns = {};
 
   /** The rings' own shape for those rows, if there is one. */
@@ -87,7 +95,10 @@ public final class RingRestore {
   private void readShape(ByteReader in) {
     stamps = in.readCount();
     columns = new Column[2 * stamps + in.readCount()];
+    keyMask = in.readCount();
+    ownMask = in.readCount();
     parts = in.readAll(this::readPart);
+    widest = parts.stream().map(SavedPart::rule).max(Comparator.comparingInt(RuleVersion::fullMask)).orElseThrow();
     shape = store == null ? null : ownShape(store);
   }
 
@@ -130,7 +141,8 @@ public final class RingRestore {
     for (SavedPart each : parts) {
       if (family == null
           || !family.equals(rings.families().of(each.rule.index()))
-          || each.cutNs == RingCuts.STOPPED) {
+          || each.cutNs == RingCuts.STOPPED
+          || Integer.bitCount(family.fullMask()) != Integer.bitCount(ownMask)) {
         return null;
       }
       own.add(each.part);
@@ -166,15 +178,14 @@ public final class RingRestore {
       columns[word] = new Column(least, width, in.skip(count * width));
     }
     byte[] bytes = in.array();
-    int mask = parts.getFirst().rule.fullMask();
     RingStore rings = store != null && !engine.spillSpace().budget().isFull() ? store : null;
     RowShape own = shape;
     for (int first = 0; first < count; first += hashes.length) {
       int some = Math.min(hashes.length, count - first);
       for (int i = 0; i < some; i++) {
-        keyStarts[i] = in.skip(RowKey.length(bytes, in.position(), mask));
+        keyStarts[i] = in.skip(RowKey.length(bytes, in.position(), keyMask));
         hashes[i] =
-            RowKey.hash(program, bytes, keyStarts[i], mask, mask)
+            RowKey.hash(program, bytes, keyStarts[i], keyMask, ownMask)
                 ^ (own == null ? 0 : own.family.salt);
       }
       keyStarts[some] = in.position();
@@ -193,7 +204,7 @@ public final class RingRestore {
     int length = keyStarts[listed + 1] - at;
     boolean mayRepeat = overlaps;
     if (!range.equals(engine.range())) {
-      RuleVersion rule = parts.getFirst().rule;
+      RuleVersion rule = Objects.requireNonNull(widest);
       PositionRange positions = key.positions(program, rule.layout(), rule.fullMask(), bytes, at);
       if (!engine.range().overlaps(positions)) {
         return;
@@ -204,21 +215,37 @@ public final class RingRestore {
     readWords(bytes, row, own != null);
     if (rings != null && own != null) {
       image.shape = own;
-      // Another family of the engine that wrote this may have had a row with these keys.
-      if (rings.find(hashes[listed], own.family, bytes, at, length) == RingStore.NONE) {
-        rings.put(hashes[listed], RingStore.NONE, bytes, at, length, image);
+      if (putIfNew(rings, hashes[listed], bytes, at, length)) {
         return;
       }
       readWords(bytes, row, false);
     }
     for (SavedPart each : parts) {
+      int mask = each.rule.fullMask();
+      int start = mask == keyMask ? at : RowKey.start(bytes, at, ownMask);
+      int end = start + RowKey.length(bytes, start, mask);
       if (image.deadlineNs(each.part) > each.cutNs
-          && !(mayRepeat && isKnown(each.rule, Arrays.copyOfRange(bytes, at, at + length)))) {
+          && !(mayRepeat && isKnown(each.rule, Arrays.copyOfRange(bytes, start, end)))) {
         instance.read(each.rule, each.part, image.words, stamps, each.triggerBySlot);
-        instance.setKey(bytes, at);
-        addInstance(mayRepeat ? null : rings, length);
+        instance.setKey(bytes, start);
+        addInstance(mayRepeat ? null : rings, end - start);
       }
     }
+  }
+
+  /** Another family of the engine that wrote the snapshot may have had a row with these keys. */
+  private boolean putIfNew(RingStore rings, long hash, byte[] bytes, int at, int length) {
+    int ownAt = RowKey.start(bytes, at, ownMask);
+    int ownLength = RowKey.length(bytes, ownAt, ownMask);
+    if (rings.find(hash, image.shape.family, bytes, ownAt, ownLength) != RingStore.NONE) {
+      return false;
+    }
+    WideKeys keys =
+        ownMask == keyMask
+            ? null
+            : wide.set(bytes, at, length, (int) RowKey.hash(program, bytes, at, keyMask, keyMask));
+    rings.put(hash, RingStore.NONE, bytes, ownAt, ownLength, image, keys);
+    return true;
   }
 
   private void readWords(byte[] bytes, int row, boolean withOwnSlots) {
@@ -247,10 +274,8 @@ public final class RingRestore {
    * instance is given no rings, and goes to the engine.
    */
   private void addInstance(@Nullable RingStore rings, int length) {
-    RuleFamily family = rings == null ? null : rings.families().of(instance.rule);
-    if (rings != null && family != null) {
-      int mask = family.fullMask();
-      long hash = RowKey.hash(program, instance.keyBytes, instance.keyAt, mask, mask) ^ family.salt;
+    if (rings != null && rings.families().of(instance.rule) != null) {
+      long hash = rings.rowHash(instance.rule, instance.keyBytes, instance.keyAt);
       if (rings.add(instance, hash, instance.keyBytes, instance.keyAt, length)) {
         return;
       }

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * piece  = { SHAPE shape | SOURCE number, name, incarnation | ROWS rows }
- * shape  = stamps, numbers, and for each part: its rule's index and key, what a ShapePart has, and
- *          the rule's trigger for each slot. It holds for the rows up to the next shape
+ * shape  = stamps, numbers, the mask of a row's keys, that of the keys of its narrow parts, and for
+ *          each part: its rule's index and key, what a ShapePart has, and the rule's trigger for
+ *          each slot. It holds for the rows up to the next shape
  * rows   = how many; a column for each word of a row; the keys of each
  * column = the least value, a width, and each value less the least in so many bytes
  * </pre>
@@ -105,13 +106,13 @@ public final class RingSnapshot implements AutoCloseable {
   }
 
   private int keepInRange(RowRing ring, int count, PositionRange range) {
-    Layout layout = ring.shape.family.rule(0).layout();
+    Layout layout = ring.layout();
     int kept = 0;
     for (int i = 0; i < count; i++) {
       key.load(ring, rows[i]);
       rows[kept] = rows[i];
       kept +=
-          range.overlaps(key.positions(store.program, layout, ring.fullMask, key.bytes, 0)) ? 1 : 0;
+          range.overlaps(key.positions(store.program, layout, ring.keyMask, key.bytes, 0)) ? 1 : 0;
     }
     return kept;
   }
@@ -150,6 +151,8 @@ public final class RingSnapshot implements AutoCloseable {
     out.writeByte(SHAPE);
     out.writeVarint(ring.shape.stamps);
     out.writeVarint(ring.shape.numbers);
+    out.writeVarint(ring.keyMask);
+    out.writeVarint(ring.ownMask);
     out.writeVarint(ring.parts.length);
     for (RingPart each : ring.parts) {
       ShapePart part = each.part;
@@ -207,7 +210,7 @@ public final class RingSnapshot implements AutoCloseable {
     byte[] bytes = out.array();
     for (int i = 0; i < count; i++) {
       Memory.read(rows[i] + ring.keyAt, bytes, at, ring.keyBytes);
-      at += RowKey.length(bytes, at, ring.fullMask);
+      at += RowKey.length(bytes, at, ring.keyMask);
     }
     out.truncate(at);
   }

@@ -3,7 +3,6 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Instance;
@@ -34,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>place</em> names a row. It is good until that row is put or handed over, or {@link
  * #tidy} is called. A row's <em>hash</em> is its keys', {@linkplain Binding#combine combined}, xor
- * its family's salt.
+ * its family's salt. A row with a wide member's instance stores that member's keys, and is still
+ * found by the family's own.
  */
 public final class RingStore {
   /** The place of no row. */
@@ -62,7 +62,10 @@ public final class RingStore {
   private final RingTidier tidier = new RingTidier(this);
   private final RingReader reader = new RingReader(this);
   private final RingInstance instance = new RingInstance();
+  private final RingInstance moving = new RingInstance();
   private final RowKey rowKey = new RowKey();
+  private final WideKeys storedKeys = new WideKeys();
+  private final WideKeys addedKeys = new WideKeys();
   private final RowImage image = new RowImage();
   private final long[] story = new long[6];
   private @Nullable RowRing[] ringsByShape = {};
@@ -123,6 +126,14 @@ public final class RingStore {
     return (int) (hash ^ hash >>> Integer.SIZE);
   }
 
+  /** Returns the hash of the row for the keys of one whole binding of a rule that has a family. */
+  public long rowHash(int rule, byte[] keys, int at) {
+    RuleFamily family = requireNonNull(families.of(rule));
+    int mask = program.rule(rule).fullMask();
+    int ownMask = mask == family.fullMask() ? mask : 1 << family.ownParameter();
+    return RowKey.hash(program, keys, at, mask, ownMask) ^ family.salt;
+  }
+
   /** Returns false if no row has a hash. It reads only the index, and is seldom wrongly true. */
   public boolean mayHave(long hash) {
     return index.find(indexHash(hash)) != 0;
@@ -149,41 +160,69 @@ public final class RingStore {
     page.ring.read(page.address(RingPages.numberOf((int) place)), into.words);
   }
 
+  /** Returns false only if the row at a place has a wide part, and that has other keys. */
+  public boolean hasWideKeys(long place, WideKeys wide) {
+    if (place == NONE) {
+      return true;
+    }
+    RingPage page = pages.of((int) place);
+    long row = page.address(RingPages.numberOf((int) place));
+    return !page.ring.isWide || page.ring.stores(row, wide.bytes, wide.at, wide.length);
+  }
+
+  /** Copies the keys of a row that has a wide part. */
+  public WideKeys readWideKeys(long place, WideKeys into) {
+    RingPage page = pages.of((int) place);
+    int mask = page.ring.keyMask;
+    RowKey copy = new RowKey();
+    copy.load(page.ring, page.address(RingPages.numberOf((int) place)));
+    return into.set(copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
+  }
+
+  /** Does the same with no wide keys. */
+  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
+    return put(hash, place, key, at, length, row, null);
+  }
+
   /**
    * Replaces the row at a place, or adds one, and returns its place. An empty shape removes it.
    *
    * @param place what {@link #find} gives for these keys
+   * @param given the keys for the row's first wide part. A row that has one keeps its own
    */
-  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
-    long weight = DigestTerms.weight((int) hash, 0);
-    if (place == NONE) {
-      return row.shape.members == 0 ? NONE : insert(hash, key, at, length, row);
-    }
-    RingPage page = pages.of((int) place);
+  public long put(
+      long hash, long place, byte[] key, int at, int length, RowImage row, @Nullable WideKeys given) {
+    RingPage page = place == NONE ? null : pages.of((int) place);
+    WideKeys wide =
+        page != null && page.ring.isWide && (given == null || !hasWideKeys(place, given))
+            ? readWideKeys(place, storedKeys)
+            : given;
+    long hashes = RowSums.hashes(hash, wide == null ? 0 : wide.hash);
     int number = RingPages.numberOf((int) place);
-    if (page.mayOverwrite(number, row)) {
-      overwrite(page, page.address(number), row.words, weight);
+    if (page != null && page.mayOverwrite(number, row)) {
+      overwrite(page, page.address(number), row.words, hashes);
       return place;
+    } else if (page != null) {
+      end(page, number, hashes);
     }
-    end(page, number, weight);
-    int ref =
-        row.shape.members == 0
-            ? 0
-            : append(lastPage(row, length), weight, key, at, length, row.words);
-    relink(indexHash(hash), (int) place, ref);
+    int ref = 0;
+    if (RowRing.isWide(row.shape)) {
+      WideKeys keys = requireNonNull(wide);
+      ref = append(lastPage(row, keys.length), hashes, keys.bytes, keys.at, keys.length, row.words);
+    } else if (row.shape.members != 0) {
+      ref = append(lastPage(row, length), hashes, key, at, length, row.words);
+    }
+    if (page != null) {
+      relink(indexHash(hash), (int) place, ref);
+    } else if (ref != 0) {
+      foundRef = 0;
+      index.add(indexHash(hash), ref);
+    }
     return Integer.toUnsignedLong(ref);
   }
 
-  private long insert(long hash, byte[] key, int at, int length, RowImage row) {
-    long weight = DigestTerms.weight((int) hash, 0);
-    int ref = append(lastPage(row, length), weight, key, at, length, row.words);
-    foundRef = 0;
-    index.add(indexHash(hash), ref);
-    return Integer.toUnsignedLong(ref);
-  }
-
-  void end(RingPage page, int number, long weight) {
-    page.end(number, weight);
+  void end(RingPage page, int number, long hashes) {
+    page.end(number, hashes);
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -194,10 +233,10 @@ public final class RingStore {
     foundRef = 0;
   }
 
-  void overwrite(RingPage page, long row, long[] words, long weight) {
-    page.removeTerms(row, weight);
+  void overwrite(RingPage page, long row, long[] words, long hashes) {
+    page.removeTerms(row, hashes);
     pages.write(page, row, words);
-    page.addTerms(row, words, weight);
+    page.addTerms(row, words, hashes);
   }
 
   /** Has the index name another row in place of one, or with 0 none. */
@@ -213,19 +252,19 @@ public final class RingStore {
 
   /** Returns the page for a new row. */
   RingPage lastPage(RowImage row, int keyLength) {
-    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.needsWidth(row));
+    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.hasFarStamps(row));
     RingPage last = ring.last;
     return last == null || last.isFull() ? tidier.extend(ring) : last;
   }
 
   /** Adds a row to a page that has room, and returns its ref. */
-  int append(RingPage page, long weight, byte[] key, int at, int length, long[] words) {
+  int append(RingPage page, long hashes, byte[] key, int at, int length, long[] words) {
     RowRing ring = page.ring;
     int number = page.count;
     long row = page.address(number);
     pages.write(page, row, words);
     Memory.write(row + ring.keyAt, key, at, length);
-    page.admit(row, words, weight);
+    page.admit(row, words, hashes);
     if (ring.parentMasks.length > 0) {
       addParents(page, key, at);
     }
@@ -235,24 +274,24 @@ public final class RingStore {
 
   private void addParents(RingPage page, byte[] key, int at) {
     for (int mask : page.ring.parentMasks) {
-      page.addParent(RowKey.hash(program, key, at, page.ring.fullMask, mask));
+      page.addParent(RowKey.hash(program, key, at, page.ring.keyMask, mask));
     }
     page.filledAt = pages.clock;
   }
 
-  private RowRing ring(RowShape shape, int keyBytes, boolean isWide) {
+  private RowRing ring(RowShape shape, int keyBytes, boolean isFar) {
     RowRing ring = shape.id < ringsByShape.length ? ringsByShape[shape.id] : null;
-    while (ring != null && (ring.keyBytes != keyBytes || ring.isWide != isWide)) {
+    while (ring != null && (ring.keyBytes != keyBytes || ring.isFar != isFar)) {
       ring = ring.sibling;
     }
-    return ring != null ? ring : addRing(shape, keyBytes, isWide);
+    return ring != null ? ring : addRing(shape, keyBytes, isFar);
   }
 
-  private RowRing addRing(RowShape shape, int keyBytes, boolean isWide) {
+  private RowRing addRing(RowShape shape, int keyBytes, boolean isFar) {
     if (shape.id >= ringsByShape.length) {
       ringsByShape = Arrays.copyOf(ringsByShape, 2 * shape.id + 1);
     }
-    RowRing ring = new RowRing(shape, keyBytes, isWide, ringsByShape[shape.id], cuts);
+    RowRing ring = new RowRing(shape, keyBytes, isFar, ringsByShape[shape.id], cuts);
     ringsByShape[shape.id] = ring;
     rings.add(ring);
     for (RingPart part : ring.parts) {
@@ -269,8 +308,8 @@ public final class RingStore {
   }
 
   /**
-   * Takes some members' instances out of a row. The live ones become rows of the engine. Returns
-   * the place of the rest.
+   * Takes some members' instances out of a row. The live ones become rows of the engine. Any
+   * that have expired go too, whoever's they are. Returns the place of the rest.
    */
   public long handOver(long hash, long place, long members) {
     if (place == NONE) {
@@ -278,25 +317,30 @@ public final class RingStore {
     }
     RingPage page = pages.of((int) place);
     RowRing ring = page.ring;
-    if ((ring.shape.members & members) == 0) {
+    long row = page.address(RingPages.numberOf((int) place));
+    long live = ring.liveMembers(row, -1L);
+    if (live == ring.shape.members && (live & members) == 0) {
       return place;
     }
-    long row = page.address(RingPages.numberOf((int) place));
     rowKey.load(ring, row);
     read(place, image);
-    long gone = members;
     for (RingPart part : ring.parts) {
-      if (!part.isLive(row)) {
-        gone |= part.bit;
-      } else if ((part.bit & members) != 0) {
-        instance.read(
-            program.rule(part.rule), part.part, image.words, ring.shape.stamps, part.triggerBySlot);
-        instance.setKey(rowKey.bytes, 0);
-        engineRows.add(instance);
+      if ((part.bit & live & members) != 0) {
+        part.read(program, image.words, rowKey, moving);
+        engineRows.add(moving);
       }
     }
-    moves.drop(image, gone & ring.shape.members);
-    return put(hash, place, rowKey.bytes, 0, rowKey.length, image);
+    moves.drop(image, ring.shape.members & (members | ~live));
+    return putLoaded(hash, place, ring);
+  }
+
+  /** Puts {@link #image} in the place of a row whose keys are in {@link #rowKey}. */
+  private long putLoaded(long hash, long place, RowRing ring) {
+    byte[] keys = rowKey.bytes;
+    int at = RowKey.start(keys, 0, ring.ownMask);
+    int wideHash = RowSums.hash(rowKey.digestHashes(ring, program, hash), true);
+    WideKeys wide = ring.isWide ? storedKeys.set(keys, 0, rowKey.length, wideHash) : null;
+    return put(hash, place, keys, at, RowKey.length(keys, at, ring.ownMask), image, wide);
   }
 
   /** Does the same for a row that was not found by its hash. */
@@ -393,6 +437,9 @@ public final class RingStore {
    * Moves an instance from the engine to the rings, if there is one and it fits a shape. The
    * reasoning about races and gaps must keep nothing about its binding. This ends the place of the
    * keys' row.
+   *
+   * @param hash the row's
+   * @param key the rule's keys, which for a wide member are the wide ones
    */
   public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
     boolean isTaken =
@@ -412,20 +459,26 @@ public final class RingStore {
         && tell(added.changed, 4, family, member))) {
       return false;
     }
-    long place = find(hash, family, key, at, length);
+    boolean isWide = (family.wide >>> member & 1) != 0;
+    int ownAt = isWide ? RowKey.start(key, at, 1 << family.ownParameter()) : at;
+    int ownLength = RowKey.length(key, ownAt, family.fullMask());
+    int mask = isWide ? family.wideMask() : 0;
+    WideKeys wide =
+        isWide ? addedKeys.set(key, at, length, (int) RowKey.hash(program, key, at, mask, mask)) : null;
+    // This drops what has expired, and with it any wide keys that are no longer needed.
+    long place = handOver(hash, find(hash, family, key, ownAt, ownLength), 0);
     image.shape = family.empty;
     if (place != NONE) {
-      RingPage page = pages.of((int) place);
-      long row = page.address(RingPages.numberOf((int) place));
       read(place, image);
-      moves.drop(image, image.shape.members & ~page.ring.liveMembers(row, -1L));
     }
-    if (!moves.add(
-        image, member, added.state, added.openedState, added.enteredFrom, story, added.variables)) {
-      return false;
+    boolean isAdded =
+        (wide == null || hasWideKeys(place, wide))
+            && moves.add(
+                image, member, added.state, added.openedState, added.enteredFrom, story, added.variables);
+    if (isAdded) {
+      put(hash, place, key, ownAt, ownLength, image, wide);
     }
-    put(hash, place, key, at, length, image);
-    return true;
+    return isAdded;
   }
 
   /** Puts a step in {@link #story}, and tells whether a row may have it. */

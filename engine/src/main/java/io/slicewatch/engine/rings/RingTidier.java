@@ -138,8 +138,15 @@ final class RingTidier {
 
   /** Takes a row out of the sums, and has the index name its copy, if it has one. */
   private void forget(RingPage page, int number, long hash, int copy) {
-    page.ring.sums.add(page.address(number), -DigestTerms.weight((int) hash, 0));
+    page.ring.sums.add(page.address(number), digestHashes(page, number, hash), -1);
     store.relink(RingStore.indexHash(hash), RingPages.ref(page, number), copy);
+  }
+
+  private long digestHashes(RingPage page, int number, long hash) {
+    if (page.ring.isWide) {
+      key.load(page.ring, page.address(number));
+    }
+    return key.digestHashes(page.ring, store.program, hash);
   }
 
   /** Moves a page's rows to the one before it, or to a new one in its place. */
@@ -156,8 +163,8 @@ final class RingTidier {
           long row = page.address(number);
           ring.read(row, image.words);
           key.load(ring, row);
-          long weight = DigestTerms.weight((int) hash, 0);
-          int ref = store.append(target, weight, key.bytes, 0, key.length, image.words);
+          long ofKeys = key.digestHashes(ring, store.program, hash);
+          int ref = store.append(target, ofKeys, key.bytes, 0, key.length, image.words);
           forget(page, number, hash, ref);
         });
     store.pages.drop(page);
@@ -225,7 +232,7 @@ final class RingTidier {
     }
     for (int i = 0; i < count; i++) {
       int at = (numbers[i] - from) * page.rowBytes + ring.keyAt;
-      hashes[i] = RowKey.hash(store.program, copy, at, ring.fullMask, ring.fullMask) ^ ring.shape.family.salt;
+      hashes[i] = RowKey.hash(store.program, copy, at, ring.keyMask, ring.ownMask) ^ ring.shape.family.salt;
     }
     return count;
   }

@@ -22,12 +22,24 @@ final class RowKey {
       bytes = new byte[ring.keyBytes + Long.BYTES];
     }
     Memory.read(row + ring.keyAt, bytes, 0, ring.keyBytes);
-    length = length(bytes, 0, ring.fullMask);
+    length = length(bytes, 0, ring.keyMask);
   }
 
   /** Returns the hash by which the sieve finds the row that was loaded. */
   long rowHash(RowRing ring, Program program) {
-    return hash(program, bytes, 0, ring.fullMask, ring.fullMask) ^ ring.shape.family.salt;
+    return hash(program, bytes, 0, ring.keyMask, ring.ownMask) ^ ring.shape.family.salt;
+  }
+
+  /** Returns the row's {@linkplain RowSums#hashes hashes for the digest}, given that one. */
+  long digestHashes(RowRing ring, Program program, long rowHash) {
+    int mask = ring.keyMask;
+    return RowSums.hashes(rowHash, ring.isWide ? (int) hash(program, bytes, 0, mask, mask) : 0);
+  }
+
+  /** Returns where the keys of the first of some parameters are, among those of a whole mask. */
+  static int start(byte[] keys, int at, int wanted) {
+    int before = Integer.lowestOneBit(wanted) - 1;
+    return before == 0 ? at : at + length(keys, at, before);
   }
 
   /** Whether a row has not ended, and has the keys of a binding. It may be loaded on the way. */
@@ -41,7 +53,7 @@ final class RowKey {
       return false;
     }
     load(ring, row);
-    return contains(ring.fullMask, parent);
+    return contains(ring.keyMask, parent);
   }
 
   private boolean contains(int fullMask, Binding part) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.wire.Keys;
+import io.slicewatch.rules.program.Layout;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
@@ -13,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 12  the first stamp: a time, whose top bit says that the row has ended, and its origin
- *  9  each other stamp: its time less the first's, and its origin. In a <em>wide</em> ring, 12
+ *  9  each other stamp: its time less the first's, and its origin. In a <em>far</em> ring, 12
  *  8  each number
- *     the packed keys
+ *     the packed keys: the wide members' if the shape has one, and otherwise the family's own
  * </pre>
  *
  * So a row with a UUID for its key and two stamps within nine minutes takes 38 bytes.
  */
 final class RowRing {
-  /** The room for the distance between two times, unless the ring is wide. */
+  /** The room for the distance between two times, unless the ring is far. */
   private static final int NEAR_BITS = 40;
 
   /** Keys up to this length are padded to four bytes, and longer ones by up to an eighth. */
@@ -34,12 +36,17 @@ final class RowRing {
   final int familyId;
   final int stamps;
   final int numbers;
-  final int fullMask;
+
+  /** The parameters whose keys a row stores, and those of them that are the family's own. */
+  final int keyMask;
+
+  final int ownMask;
+  final boolean isWide;
   final int numbersAt;
   final int keyAt;
   final int keyBytes;
   final int rowBytes;
-  final boolean isWide;
+  final boolean isFar;
 
   /** The stamps from which timers count. */
   final int[] timedStamps;
@@ -50,7 +57,7 @@ final class RowRing {
   /** Of the rows that have not ended. */
   final RowSums sums;
 
-  /** The shape's ring for keys of another length, or the other width. */
+  /** The shape's ring for keys of another length, or for far stamps. */
   final @Nullable RowRing sibling;
 
   private final int distanceBits;
@@ -66,15 +73,17 @@ final class RowRing {
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
 
-  RowRing(RowShape shape, int keyBytes, boolean isWide, @Nullable RowRing sibling, RingCuts cuts) {
+  RowRing(RowShape shape, int keyBytes, boolean isFar, @Nullable RowRing sibling, RingCuts cuts) {
     this.shape = shape;
     this.sibling = sibling;
     this.familyId = shape.family.id;
     this.stamps = shape.stamps;
     this.numbers = shape.numbers;
-    this.fullMask = shape.family.fullMask();
-    this.isWide = isWide;
-    this.distanceBits = isWide ? Long.SIZE : NEAR_BITS;
+    this.isWide = isWide(shape);
+    this.keyMask = isWide ? shape.family.wideMask() : shape.family.fullMask();
+    this.ownMask = isWide ? 1 << shape.family.ownParameter() : keyMask;
+    this.isFar = isFar;
+    this.distanceBits = isFar ? Long.SIZE : NEAR_BITS;
     this.stampBytes = distanceBits / Byte.SIZE + Integer.BYTES;
     this.numbersAt = Long.BYTES + Integer.BYTES + (stamps - 1) * stampBytes;
     this.keyAt = numbersAt + shape.numbers * Long.BYTES;
@@ -87,10 +96,14 @@ final class RowRing {
             .distinct()
             .sorted()
             .toArray();
-    this.parentMasks = shape.family.parentMasks();
+    this.parentMasks = isWide || shape.family.wide == 0 ? shape.family.parentMasks() : new int[0];
     this.sums = new RowSums(this);
     this.parts = new RingPart[shape.parts.length];
     Arrays.setAll(parts, i -> new RingPart(this, shape.parts[i], cuts));
+  }
+
+  static boolean isWide(RowShape shape) {
+    return (shape.members & shape.family.wide) != 0;
   }
 
   /** Returns the room for keys of a length. It is exact for a UUID. */
@@ -107,22 +120,22 @@ final class RowRing {
     Memory.putLong(row, Memory.getLong(row) | Long.MIN_VALUE);
   }
 
-  /** Whether a row's times are too far apart for a ring that is not wide. */
-  static boolean needsWidth(RowImage row) {
+  /** Whether a row's times are too far apart for a ring that is not far. */
+  static boolean hasFarStamps(RowImage row) {
     long[] words = row.words;
     int stamps = row.shape.stamps;
-    return stamps > 1 && (isFar(words, 1) || (stamps > 2 && isAnyFar(words, stamps)));
+    return stamps > 1 && (isFarFromFirst(words, 1) || (stamps > 2 && isAnyFar(words, stamps)));
   }
 
   private static boolean isAnyFar(long[] words, int stamps) {
     int stamp = 2;
-    while (stamp < stamps && !isFar(words, stamp)) {
+    while (stamp < stamps && !isFarFromFirst(words, stamp)) {
       stamp++;
     }
     return stamp < stamps;
   }
 
-  private static boolean isFar(long[] words, int stamp) {
+  private static boolean isFarFromFirst(long[] words, int stamp) {
     return (words[2 * stamp] - words[0] + (1L << (NEAR_BITS - 1))) >>> NEAR_BITS != 0;
   }
 
@@ -201,7 +214,7 @@ final class RowRing {
     return grades;
   }
 
-  /** The origin takes the top of the distance's word, unless the ring is wide. */
+  /** The origin takes the top of the distance's word, unless the ring is far. */
   private int writeStamp(long row, long[] words, int stamp) {
     int origin = (int) words[2 * stamp + 1];
     long originAt = row + Long.BYTES + (long) stamp * stampBytes;
@@ -210,11 +223,33 @@ final class RowRing {
     return 1 << RowImage.grade(origin);
   }
 
-  /** Whether a row is a family's, for some keys. */
+  /** Whether a row is a family's, for its own keys. */
   boolean hasKey(long row, RuleFamily family, byte[] key, int at, int length) {
-    return familyId == family.id
-        && length <= keyBytes
-        && Memory.matches(row + keyAt, key, at, length);
+    return familyId == family.id && matches(row, isWide ? ownKeyOffset(row) : 0, key, at, length);
+  }
+
+  /** Whether a row stores just these keys. */
+  boolean stores(long row, byte[] keys, int at, int length) {
+    return matches(row, 0, keys, at, length);
+  }
+
+  private boolean matches(long row, int offset, byte[] keys, int at, int length) {
+    return offset + length <= keyBytes && Memory.matches(row + keyAt + offset, keys, at, length);
+  }
+
+  private int ownKeyOffset(long row) {
+    int offset = 0;
+    for (int before = ownMask - 1; before != 0; before >>>= 1) {
+      long key = row + keyAt + offset;
+      offset += Keys.length(Memory.getByte(key), Memory.getByte(key + 1));
+    }
+    return offset;
+  }
+
+  /** Returns how the keys that a row stores give its positions. */
+  Layout layout() {
+    long members = isWide ? shape.members & shape.family.wide : shape.members;
+    return shape.family.rule(Long.numberOfTrailingZeros(members)).layout();
   }
 
   /** Whether a row's timers count from the times that some words have. */

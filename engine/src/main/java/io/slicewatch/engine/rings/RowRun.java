@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
@@ -25,6 +24,13 @@ public final class RowRun {
   public final int[] keysAt = new int[MOST];
   public final int[] keyLengths = new int[MOST];
 
+  /** What {@link WideKeys} would have, if the events have such keys. */
+  public final byte[][] wideKeys = new byte[MOST][];
+
+  public final int[] wideKeysAt = new int[MOST];
+  public final int[] wideKeyLengths = new int[MOST];
+  public final int[] wideHashes = new int[MOST];
+
   private final RingStore store;
   private final HashIndex index;
   private final @Nullable RingPage[] pages = new RingPage[MOST];
@@ -44,6 +50,10 @@ public final class RowRun {
   private int removedCount;
   private int addedCount;
   private int count;
+  private boolean withWideKeys;
+
+  /** Whether a row that was found has wide keys, and they are not those that were given. */
+  private final boolean[] hasOtherKeys = new boolean[MOST];
 
   /** The ring that got the last new row, and the length of that row's keys. */
   private @Nullable RowRing target;
@@ -57,6 +67,12 @@ public final class RowRun {
 
   /** Looks up the first so many keys. */
   public void find(RuleFamily family, int keyCount) {
+    find(family, keyCount, false);
+  }
+
+  /** Does the same, for keys that may come with wide ones. */
+  public void find(RuleFamily family, int keyCount, boolean areWide) {
+    withWideKeys = areWide;
     count = keyCount;
     target = null;
     for (int i = 0; i < keyCount; i++) {
@@ -118,6 +134,20 @@ public final class RowRun {
 
   /** Makes sure that the first row with a key's hash is that key's. */
   private void compare(RuleFamily family, int i) {
+    RowRing ring = page(i).ring;
+    hasOtherKeys[i] = false;
+    if (!(withWideKeys && ring.isWide && ring.familyId == family.id && storesWideKeys(i))) {
+      compareOwnKey(family, i);
+      hasOtherKeys[i] =
+          pages[i] != null && page(i).ring.isWide && !(withWideKeys && storesWideKeys(i));
+    }
+  }
+
+  private boolean storesWideKeys(int i) {
+    return page(i).ring.stores(rows[i], wideKeys[i], wideKeysAt[i], wideKeyLengths[i]);
+  }
+
+  private void compareOwnKey(RuleFamily family, int i) {
     if (!page(i).ring.hasKey(rows[i], family, keys[i], keysAt[i], keyLengths[i])) {
       int ref = (int) store.find(hashes[i], family, keys[i], keysAt[i], keyLengths[i]);
       pages[i] = null;
@@ -134,6 +164,11 @@ public final class RowRun {
     return page == null ? 0 : page.ring.shape.members;
   }
 
+  /** Returns false only if a key's row has a wide part, and other wide keys were given. */
+  public boolean hasWideKeys(int i) {
+    return pages[i] == null || !withWideKeys || !hasOtherKeys[i];
+  }
+
   /** Returns the {@linkplain RingStore place} that a key's row had when it was found. */
   public long place(int i) {
     return pages[i] == null ? RingStore.NONE : Integer.toUnsignedLong(refs[i]);
@@ -148,42 +183,56 @@ public final class RowRun {
 
   /** Does what {@link RingStore#put} does, once for a key. */
   public void put(int i, RowImage row) {
-    long weight = DigestTerms.weight((int) hashes[i], 0);
     RingPage page = pages[i];
+    if (page != null && hasOtherKeys[i]) {
+      keepStoredKeys(i);
+    }
+    long ofKeys = RowSums.hashes(hashes[i], wideHashes[i]);
     if (page == null) {
-      refs[i] = append(i, weight, row);
+      refs[i] = append(i, ofKeys, row);
       added[addedCount++] = i;
       return;
     }
     int number = RingPages.numberOf(refs[i]);
     if (page.mayOverwrite(number, row)) {
-      store.overwrite(page, rows[i], row.words, weight);
+      store.overwrite(page, rows[i], row.words, ofKeys);
       return;
     }
-    store.end(page, number, weight);
+    store.end(page, number, ofKeys);
     if (row.shape.members == 0) {
       removed[removedCount++] = i;
     } else {
-      Buckets.replace(slots[i], append(i, weight, row));
+      Buckets.replace(slots[i], append(i, ofKeys, row));
     }
   }
 
-  private int append(int i, long weight, RowImage row) {
+  private void keepStoredKeys(int i) {
+    WideKeys stored = store.readWideKeys(place(i), new WideKeys());
+    wideKeys[i] = stored.bytes;
+    wideKeysAt[i] = stored.at;
+    wideKeyLengths[i] = stored.length;
+    wideHashes[i] = stored.hash;
+  }
+
+  private int append(int i, long ofKeys, RowImage row) {
+    boolean isWide = RowRing.isWide(row.shape);
+    int length = isWide ? wideKeyLengths[i] : keyLengths[i];
     RowRing ring = target;
     RingPage page = ring == null ? null : ring.last;
     if (page == null
         || page.ring.shape.id != row.shape.id
-        || keyLengths[i] != targetKeyLength
-        || page.ring.isWide != RowRing.needsWidth(row)
+        || length != targetKeyLength
+        || page.ring.isFar != RowRing.hasFarStamps(row)
         || page.isFull()) {
-      page = aim(i, row);
+      page = aim(i, length, row);
     }
-    return store.append(page, weight, keys[i], keysAt[i], keyLengths[i], row.words);
+    byte[] bytes = isWide ? wideKeys[i] : keys[i];
+    return store.append(page, ofKeys, bytes, isWide ? wideKeysAt[i] : keysAt[i], length, row.words);
   }
 
   /** Picks the page for a row, and fetches the room that the first in a run is about to fill. */
-  private RingPage aim(int i, RowImage row) {
-    RingPage page = store.lastPage(row, keyLengths[i]);
+  private RingPage aim(int i, int length, RowImage row) {
+    RingPage page = store.lastPage(row, length);
     if (target == null || page.count == 0) {
       long end = page.address(Math.min(page.capacity, page.count + count - i));
       int lineCount = 0;
@@ -194,7 +243,7 @@ public final class RowRun {
       load(lines, lineCount);
     }
     target = page.ring;
-    targetKeyLength = keyLengths[i];
+    targetKeyLength = length;
     return page;
   }
 

@@ -1,14 +1,17 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.engine.DigestTerms;
+
 /**
  * Sums over some of a ring's rows, from which each rule's share of the digest follows. Each term is
  * the weight of a row's keys, times 1 or a timed stamp's time, times 1 or a number. So the work for
- * a row does not grow with the rules that share it.
+ * a row does not grow with the rules that share it. Wide keys have a second set of sums.
  */
 final class RowSums {
   private final RowRing ring;
   private final long[] sums;
   private final int width;
+  private final int setSize;
 
   /** Whether rows have at most one timed stamp and one number. */
   private final boolean isSimple;
@@ -22,51 +25,77 @@ final class RowSums {
     int times = ring.timedStamps.length;
     this.ring = ring;
     this.width = 1 + Math.max(1, ring.numbers);
-    this.sums = new long[(1 + Math.max(1, times)) * width];
+    this.setSize = (1 + Math.max(1, times)) * width;
+    this.sums = new long[ring.isWide ? 2 * setSize : setSize];
     this.isSimple = times <= 1 && ring.numbers <= 1;
     this.timedStamp = times == 0 ? 0 : ring.timedStamps[0];
     this.numberWord = ring.numbers == 0 ? 0 : 2 * ring.stamps;
   }
 
-  /** Adds a row, or with a negated weight takes it away. */
-  void add(long row, long weight) {
+  /** Packs the hashes of a row's own keys and of its wide ones. */
+  static long hashes(long rowHash, int wideHash) {
+    return (long) wideHash << Integer.SIZE | Integer.toUnsignedLong((int) rowHash);
+  }
+
+  /** Returns one of those. */
+  static int hash(long hashes, boolean isWide) {
+    return (int) (isWide ? hashes >> Integer.SIZE : hashes);
+  }
+
+  /** Adds a row, or with a sign of -1 takes it away. */
+  void add(long row, long hashes, int sign) {
     if (isSimple) {
-      add(weight, ring.timeNs(row, timedStamp), numberWord == 0 ? 0 : ring.number(row, 0));
+      add(hashes, sign, ring.timeNs(row, timedStamp), numberWord == 0 ? 0 : ring.number(row, 0));
     } else {
-      addAny(row, weight);
+      addAny(row, hashes, sign);
     }
   }
 
-  /** Does the same for a row that has just been written, which is slow to read. */
-  void add(long row, long[] words, long weight) {
+  /** Adds a row that has just been written, and so is slow to read. */
+  void add(long row, long[] words, long hashes) {
     if (isSimple) {
-      add(weight, words[2 * timedStamp], words[numberWord]);
+      add(hashes, 1, words[2 * timedStamp], words[numberWord]);
     } else {
-      addAny(row, weight);
+      addAny(row, hashes, 1);
     }
   }
 
-  private void add(long weight, long timeNs, long number) {
+  private void add(long hashes, int sign, long timeNs, long number) {
+    addFour(0, sign * weight(hashes, false), timeNs, number);
+    if (sums.length > 4) {
+      addFour(4, sign * weight(hashes, true), timeNs, number);
+    }
+  }
+
+  private void addFour(int at, long weight, long timeNs, long number) {
     long timed = weight * timeNs;
     long[] all = sums;
-    all[3] += timed * number;
-    all[2] += timed;
-    all[1] += weight * number;
-    all[0] += weight;
+    all[at + 3] += timed * number;
+    all[at + 2] += timed;
+    all[at + 1] += weight * number;
+    all[at] += weight;
   }
 
-  private void addAny(long row, long weight) {
-    for (int timed = -1; timed < ring.timedStamps.length; timed++) {
-      long term = timed < 0 ? weight : weight * ring.timeNs(row, ring.timedStamps[timed]);
-      sums[(1 + timed) * width] += term;
-      for (int number = 0; number < ring.numbers; number++) {
-        sums[(1 + timed) * width + 1 + number] += term * ring.number(row, number);
+  private void addAny(long row, long hashes, int sign) {
+    for (int set = 0; set < sums.length; set += setSize) {
+      long weight = sign * weight(hashes, set > 0);
+      for (int timed = -1; timed < ring.timedStamps.length; timed++) {
+        long term = timed < 0 ? weight : weight * ring.timeNs(row, ring.timedStamps[timed]);
+        int at = set + (1 + timed) * width;
+        sums[at] += term;
+        for (int number = 0; number < ring.numbers; number++) {
+          sums[at + 1 + number] += term * ring.number(row, number);
+        }
       }
     }
   }
 
+  private static long weight(long hashes, boolean isWide) {
+    return DigestTerms.weight(hash(hashes, isWide), 0);
+  }
+
   /** Returns one sum. Either index is -1 for a factor of 1. */
-  long of(int timed, int number) {
-    return sums[(1 + timed) * width + 1 + number];
+  long of(boolean isWide, int timed, int number) {
+    return sums[(isWide ? setSize : 0) + (1 + timed) * width + 1 + number];
   }
 }
