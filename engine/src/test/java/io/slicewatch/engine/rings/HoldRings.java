@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import io.slicewatch.rules.program.AppliedRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -76,7 +77,8 @@ final class HoldRings implements AutoCloseable {
   private final byte[] fields = new byte[4 * Keys.MAX_PACKED_BYTES];
 
   HoldRings(String text, boolean hasRings) {
-    Program program = Program.of(RuleSet.compile(EVENTS + text));
+    AppliedRules applied = AppliedRules.always(RuleSet.compile(EVENTS + text));
+    Program program = Program.of(List.of(applied.placingByOwnKey(true)), 0);
     engine = Engine.create(program, PositionRange.ALL, new Sources(), _ -> {});
     rules.set(0, program.rules().size());
     if (hasRings) {
@@ -106,9 +108,10 @@ final class HoldRings implements AutoCloseable {
   }
 
   private void step(RingStore rings, Entrance entrance) {
-    byte[] key = Binding.of(entrance.anyRoute(), block, 0).keys();
-    int mask = entrance.mask;
-    long hash = RowKey.hash(engine.program(), key, 0, mask, mask) ^ entrance.family.salt;
+    Binding binding = Binding.of(entrance.anyRoute(), block, 0);
+    byte[] all = binding.keys();
+    byte[] key = entrance.isWide() ? binding.project(1 << entrance.family.ownParameter()).keys() : all;
+    long hash = rings.rowHash(entrance.anyRoute().rule().index(), all, 0);
     long place = rings.find(hash, entrance.family, key, 0, key.length);
     row.shape = entrance.family.empty;
     if (place != RingStore.NONE) {
@@ -119,7 +122,8 @@ final class HoldRings implements AutoCloseable {
         != 0) {
       throw new AssertionError("no move");
     }
-    rings.put(hash, place, key, 0, key.length, row);
+    WideKeys wide = new WideKeys().set(all, 0, all.length, binding.hash(engine.program()));
+    rings.put(hash, place, key, 0, key.length, row, entrance.isWide() ? wide : null);
   }
 
   /** Lets some time pass, and tidies. */

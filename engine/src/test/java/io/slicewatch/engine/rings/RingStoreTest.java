@@ -150,21 +150,24 @@ class RingStoreTest {
     }
   }
 
-  @Test
-  void aParentsChildrenAreHandedOverInSlicesThoughMoreArriveMeanwhile() {
-    try (HoldRings holds = new HoldRings(CHILDREN, true)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", SETTLED})
+  void aParentsChildrenAreHandedOverInSlicesThoughMoreArriveMeanwhile(String beside) {
+    try (HoldRings holds = new HoldRings(CHILDREN + beside, true)) {
       for (int hold = 0; hold < 30_000; hold++) {
         holds.step("hold", hold % 3 == 0 ? 0 : hold, hold);
       }
       RuleFamily family = Objects.requireNonNull(holds.rings().families().of(0));
       byte[] parent = Keys.pack("acct_0");
+      long member = 1L << holds.rings().families().member(0);
       int calls = 1;
-      while (!holds.rings().handOverChildren(family, 1, 1, parent, 0, parent.length, 500)) {
+      while (!holds.rings().handOverChildren(family, member, 1, parent, 0, parent.length, 500)) {
         holds.step("hold", 0, 30_000 + calls++);
         holds.advance(1);
       }
       assertThat(calls).isGreaterThan(10);
-      assertThat(holds.rings().reader().count()).isEqualTo(20_000);
+      assertThat(family.wide).isEqualTo(beside.isEmpty() ? 0 : member);
+      assertThat(holds.rings().reader().count()).isEqualTo(beside.isEmpty() ? 20_000 : 50_000 + calls - 1);
       List<Binding> children = new ArrayList<>();
       holds.engine.forEachContaining(
           0, new Binding(1, parent), each -> children.add(each.binding()));

@@ -59,9 +59,10 @@ public final class TierShuffler {
     }
     long member = 1L << rings.families().member(rule);
     byte[] keys = binding.keys();
-    if (binding.mask() == family.fullMask()) {
-      long hash = hash(family, binding);
-      rings.handOver(hash, rings.find(hash, family, keys, 0, keys.length), member);
+    if (binding.mask() == engine.program().rule(rule).fullMask()) {
+      long hash = rings.rowHash(rule, keys, 0);
+      byte[] own = (family.wide & member) == 0 ? keys : binding.project(1 << family.ownParameter()).keys();
+      rings.handOver(hash, rings.find(hash, family, own, 0, own.length), member);
     } else {
       while (!rings.handOverChildren(
           family, member, binding.mask(), keys, 0, keys.length, random.nextInt(1, 9))) {}
@@ -81,15 +82,10 @@ public final class TierShuffler {
       } else if (family != null
           && random.nextInt(4) > 0
           && mayTake.test(rule, binding)
-          && rings.takeBack(rule, hash(family, binding), keys, 0, keys.length)) {
+          && rings.takeBack(rule, rings.rowHash(rule, keys, 0), keys, 0, keys.length)) {
         taken++;
       }
     }
     rings.tidy();
-  }
-
-  private long hash(RuleFamily family, Binding binding) {
-    int mask = binding.mask();
-    return RowKey.hash(engine.program(), binding.keys(), 0, mask, mask) ^ family.salt;
   }
 }

@@ -37,7 +37,39 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class TiersAreInvisibleTest {
   private static final long TICK_NS = 1_000_000;
+
+  /** Random rules seldom share a row with one that has fewer keys. */
+  private static final String SHARING_A_KEY =
+      """
+
+      event begin(parent: key, child: key, amount: int)
+      event finish(parent: key, child: key, amount: int)
+      event stop(parent: key)
+      event touch(child: key)
+      rule narrow per child {
+        var sum: int = 0
+        state start { on begin set sum = amount -> open }
+        state open  { on touch set sum = sum + 1  on finish if amount > sum fail "more" -> done
+                      after 40ms -> done }
+      }
+      rule wide per parent, child {
+        state start   { on begin -> open }
+        state open    { on finish -> done  on stop -> stopped  after 90ms -> done }
+        state stopped { on finish fail "stopped" -> done  after 20ms fail "left" -> done }
+      }
+      rule wider per parent, child {
+        var last: int = 0
+        state start { on begin set last = amount  on stop if last > 1 -> done }
+      }
+      rule reversed per child, parent {
+        state start { on begin -> open }
+        state open  { on stop fail "open" -> done  after 70ms -> done }
+      }
+      """;
+
   private static final AtomicInteger TAKEN = new AtomicInteger();
+
+  private static final AtomicInteger WIDE = new AtomicInteger();
 
   private final List<Verdict> verdicts = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
@@ -46,6 +78,7 @@ class TiersAreInvisibleTest {
   @AfterAll
   static void manyInstancesWereInTheRings() {
     assertThat(TAKEN.get()).isGreaterThan(10 * (int) seeds().count());
+    assertThat(WIDE.get()).as("rules that are placed by their own key").isPositive();
   }
 
   static IntStream seeds() {
@@ -58,7 +91,8 @@ class TiersAreInvisibleTest {
     random = new SplittableRandom(seed);
     boolean large = seed % 16 == 0;
     RandomRules writer = new RandomRules(random, large ? 60 * TICK_NS : 4 * TICK_NS);
-    text = writer.file(8);
+    text = seed % 4 == 1 ? writer.file(2) + SHARING_A_KEY : writer.file(8);
+    boolean byOwnKey = seed % 5 > 0;
     RuleSet rules = RuleSet.compile(text);
     List<TraceEvent> trace =
         TraceEvent.inTraceOrder(
@@ -66,11 +100,11 @@ class TiersAreInvisibleTest {
                 .generate(rules, 0, large ? 1500 : 200));
     RuleSet edited = RuleSet.compile(writer.declarations() + writer.rule("r0") + writer.rule("r1"));
     long editNs = trace.get(random.nextInt(trace.size() / 2, trace.size())).timeNs() + 1;
-    Program before = Program.of(rules);
-    Program after =
-        Program.of(
-            List.of(AppliedRules.always(rules), new AppliedRules(edited, editNs, Set.of())),
-            before.seed());
+    AppliedRules first = AppliedRules.always(rules).placingByOwnKey(byOwnKey);
+    AppliedRules second = new AppliedRules(edited, editNs, Set.of()).placingByOwnKey(byOwnKey);
+    Program before = Program.of(List.of(first), seed);
+    Program after = Program.of(List.of(first, second), seed);
+    WIDE.addAndGet((int) before.rules().stream().filter(rule -> rule.layout().ownParameter() >= 0).count());
     run(before, seed % 3 == 0 ? after : before, editNs, trace);
   }
 
