@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the machine's uptime from Linux, which counts a suspension too. */
 public final class MachineUptime {
+  private static final long PROMPT_NS = 200_000;
+  private static final int MOST_TRIES = 5;
+
   private MachineUptime() {}
 
   /**
@@ -25,9 +28,16 @@ public final class MachineUptime {
     try {
       String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
       String shifts = namespaceShifts();
-      // This is read last, since callers compare it with clocks that they read next.
-      String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-      return new Uptime(boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
+      // Callers compare the result with clocks that they read next, so a slow reading is repeated.
+      for (int tries = 1; ; tries++) {
+        long startNs = System.nanoTime();
+        String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+        Uptime uptime =
+            new Uptime(boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
+        if (System.nanoTime() - startNs < PROMPT_NS || tries == MOST_TRIES) {
+          return uptime;
+        }
+      }
     } catch (IOException | NumberFormatException notLinux) {
       return null;
     }
