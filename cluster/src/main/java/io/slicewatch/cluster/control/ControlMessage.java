@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.clock.ClockVote;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -137,15 +138,14 @@ public sealed interface ControlMessage extends Message {
   record Answer(long id, long version, Parcel reply) implements ControlMessage {}
 
   /** A message inside another. */
-  record Parcel(String type, byte[] bytes) {
+  record Parcel(byte[] bytes) {
     public static Parcel of(Message message) {
-      return new Parcel(Codec.typeName(message), Codec.encode(message));
+      return new Parcel(MessageCodec.encode(message));
     }
 
     /** Null if this release does not know the type. */
     public @Nullable Message open() {
-      Class<? extends Message> known = Codec.messageType(type);
-      return known == null ? null : Codec.decode(bytes, known);
+      return MessageCodec.decode(bytes);
     }
   }
 

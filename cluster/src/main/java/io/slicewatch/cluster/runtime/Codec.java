@@ -21,12 +21,9 @@ import tools.jackson.dataformat.cbor.CBORWriteFeature;
  * Turns records into CBOR and back, for messages and for small stored state.
  *
  * <p>Components travel by name, and unknown ones are skipped, so adding a component is compatible.
- * A message's class name is its type on the wire, so renaming one is a change of format. Whoever
- * frames or stores the bytes adds the version and the checksum.
+ * Whoever frames or stores the bytes adds the version and the checksum.
  */
 public final class Codec {
-  private static final String PACKAGE = "io.slicewatch.cluster.";
-  private static final Map<String, Class<? extends Message>> TYPES = new ConcurrentHashMap<>();
   private static final int MOST_PLAIN_BYTES = 16 << 20;
 
   /** How gzip starts, and no record in CBOR does. */
@@ -80,24 +77,5 @@ public final class Codec {
 
   public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
     return CBOR.readValue(bytes, offset, length, type);
-  }
-
-  /** The name under which a message travels. */
-  public static String typeName(Message message) {
-    return message.getClass().getName().substring(PACKAGE.length());
-  }
-
-  /** The message class with this name, or null if this version has none. */
-  public static @Nullable Class<? extends Message> messageType(String typeName) {
-    return TYPES.computeIfAbsent(typeName, Codec::load);
-  }
-
-  private static @Nullable Class<? extends Message> load(String typeName) {
-    try {
-      return Class.forName(PACKAGE + typeName, false, Codec.class.getClassLoader())
-          .asSubclass(Message.class);
-    } catch (ClassNotFoundException | ClassCastException notAMessage) {
-      return null;
-    }
   }
 }

@@ -7,7 +7,10 @@ public interface DiskFile {
   /** The length once every operation asked so far has run. */
   long size();
 
-  /** Writes in the background. The array must not change until a later operation calls back. */
+  /**
+   * Writes in the background, perhaps not before the next operation on this handle. The array must
+   * not change until a later one calls back.
+   */
   void write(long position, byte[] bytes, int offset, int length);
 
   /** Calls back when every earlier write and truncation is durable. */

@@ -43,6 +43,7 @@ public final class FileDisk implements AutoCloseable {
   private final NavigableMap<String, AtomicLong> sizes = new TreeMap<>();
   private final Map<String, PathQueue> queues = new HashMap<>();
   private final AtomicLong freeCheckedNs = new AtomicLong(System.nanoTime());
+  private final boolean writesDirectly;
   private volatile long freeBytes;
 
   /**
@@ -53,6 +54,7 @@ public final class FileDisk implements AutoCloseable {
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
+    this.writesDirectly = DirectWrites.suit(root);
     this.coldPages = new ColdPages(root.resolve("cold"), this::freeBytes);
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> !Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
@@ -93,6 +95,10 @@ public final class FileDisk implements AutoCloseable {
   public void close() {
     threads.close();
     coldPages.close();
+  }
+
+  boolean writesDirectly() {
+    return writesDirectly;
   }
 
   synchronized void enqueue(String path, PathQueue.Operation operation) {

@@ -27,7 +27,7 @@ final class FileOperations {
   private static final long NEARLY_FULL_BYTES = 1 << 20;
 
   /** The JDK copies each call's bytes to a buffer that the thread keeps, so calls stay small. */
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
 
   private interface Step<T> {
     T run() throws IOException;
@@ -67,10 +67,13 @@ final class FileOperations {
     });
   }
 
-  int writeSome(FileChannel channel, long position, byte[] bytes, int offset, int length)
+  /** Writes the next bytes of a buffer, moves past them, and returns how many they were. */
+  int writeSome(FileChannel channel, long position, ByteBuffer bytes, int mostBytes)
       throws IOException {
-    ByteBuffer chunk = ByteBuffer.wrap(bytes, offset, Math.min(length, CHUNK_BYTES));
-    return withRoom(() -> channel.write(chunk, position));
+    ByteBuffer chunk = bytes.slice(bytes.position(), Math.min(bytes.remaining(), mostBytes));
+    int written = withRoom(() -> channel.write(chunk, position));
+    bytes.position(bytes.position() + written);
+    return written;
   }
 
   static byte[] read(FileChannel channel, long position, int length) throws IOException {
@@ -90,8 +93,8 @@ final class FileOperations {
     Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
     try (FileChannel channel = open(draft)) {
       channel.truncate(0);
-      for (int done = 0; done < content.length; ) {
-        done += writeSome(channel, done, content, done, content.length - done);
+      for (ByteBuffer rest = ByteBuffer.wrap(content); rest.hasRemaining(); ) {
+        writeSome(channel, rest.position(), rest, CHUNK_BYTES);
       }
       channel.force(false);
     }

@@ -1,5 +1,8 @@
 package io.slicewatch.server.disk;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.runtime.DiskFile;
@@ -15,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * An open file. The actor calls the {@link DiskFile} methods, and only the path's queue touches the
  * channel.
  *
- * <p>A long run of writes is flushed as it goes. Left to one sync at its end, a checkpoint would
- * put all of its bytes into the device's queue at once, ahead of the next log sync.
+ * <p>Writes that follow each other in the file go to the queue together, with the next operation or
+ * once they are a mebibyte. So an entry's header, its bytes and their sync wake one thread once.
  */
 final class OpenFile implements DiskFile {
   private static final int MAX_UNFLUSHED_BYTES = 8 << 20;
+  private static final int MOST_GATHERED_BYTES = 1 << 20;
 
   private final String name;
   private final Path path;
@@ -27,9 +31,13 @@ final class OpenFile implements DiskFile {
   private final FileDisk disk;
   private final FileOperations operations;
   private final Executor turns;
+  private List<ByteBuffer> gathered = new ArrayList<>();
+  private long gatheredFrom;
+  private long gatheredUntil;
   private boolean closed;
 
   private @Nullable FileChannel channel;
+  private @Nullable FileChannel direct;
   private boolean nameIsDurable;
   private long unflushedBytes;
 
@@ -46,7 +54,10 @@ final class OpenFile implements DiskFile {
     this.disk = disk;
     this.operations = operations;
     this.turns = turns;
-    ask(_ -> channel = operations.open(path));
+    ask(_ -> {
+      channel = operations.open(path);
+      direct = disk.writesDirectly() ? DirectWrites.open(path) : null;
+    });
   }
 
   @Override
@@ -56,19 +67,53 @@ final class OpenFile implements DiskFile {
 
   @Override
   public void write(long position, byte[] bytes, int offset, int length) {
+    requireOpen();
     size.accumulateAndGet(position + length, Math::max);
-    ask(queue -> {
-      for (int done = 0; done < length; ) {
+    if (position != gatheredUntil || gatheredUntil - gatheredFrom >= MOST_GATHERED_BYTES) {
+      enqueueGathered();
+      gatheredFrom = position;
+    }
+    gathered.add(ByteBuffer.wrap(bytes, offset, length));
+    gatheredUntil = position + length;
+  }
+
+  private void enqueueGathered() {
+    if (!gathered.isEmpty()) {
+      List<ByteBuffer> pieces = gathered;
+      long position = gatheredFrom;
+      boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
+      gathered = new ArrayList<>();
+      gatheredFrom = gatheredUntil;
+      disk.enqueue(
+          name,
+          queue -> {
+            if (isLarge && direct != null) {
+              DirectWrites.write(operations, channel(), direct, position, pieces);
+            } else {
+              writeToCache(queue, position, pieces);
+            }
+          });
+    }
+  }
+
+  /**
+   * A long run of writes is flushed as it goes. Left to one sync at its end, it would put all of
+   * its bytes into the device's queue at once, ahead of the next log sync.
+   */
+  private void writeToCache(PathQueue queue, long position, List<ByteBuffer> pieces)
+      throws IOException {
+    long at = position;
+    for (ByteBuffer piece : pieces) {
+      while (piece.hasRemaining()) {
         if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
           queue.syncLater(this);
           queue.finishSync();
         }
-        int written =
-            operations.writeSome(channel(), position + done, bytes, offset + done, length - done);
-        done += written;
+        int written = operations.writeSome(channel(), at, piece, FileOperations.CHUNK_BYTES);
+        at += written;
         unflushedBytes += written;
       }
-    });
+    }
   }
 
   @Override
@@ -102,6 +147,9 @@ final class OpenFile implements DiskFile {
       ask(queue -> {
         queue.finishSync();
         channel().close();
+        if (direct != null) {
+          direct.close();
+        }
       });
       closed = true;
     }
@@ -121,9 +169,14 @@ final class OpenFile implements DiskFile {
   }
 
   private void ask(PathQueue.Operation operation) {
+    requireOpen();
+    enqueueGathered();
+    disk.enqueue(name, operation);
+  }
+
+  private void requireOpen() {
     if (closed) {
       throw new IllegalStateException(name + " is closed");
     }
-    disk.enqueue(name, operation);
   }
 }

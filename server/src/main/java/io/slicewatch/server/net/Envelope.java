@@ -1,5 +1,8 @@
 package io.slicewatch.server.net;
 
+import java.util.List;
+import io.netty.buffer.ByteBuf;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.slicewatch.cluster.runtime.Address;
@@ -13,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A message between nodes, and its frame: a length, the CRC32C of the rest, each actor's kind and
- * ID, the message's type name behind a length byte, and the message in CBOR.
+ * ID, and the message as {@link MessageCodec} writes it.
  */
 public record Envelope(Address from, Address to, Message message) {
   /** The longest frame. A longer message is a bug in its sender, but no reason to stop the node. */
@@ -21,33 +24,36 @@ public record Envelope(Address from, Address to, Message message) {
 
   private static final Logger LOG = LoggerFactory.getLogger(Envelope.class);
   private static final Address.Kind[] KINDS = Address.Kind.values();
-  private static final int FIXED_BYTES = Integer.BYTES + 2 * (1 + Long.BYTES) + 1;
+  private static final int FIXED_BYTES = Integer.BYTES + 2 * (1 + Long.BYTES);
 
-  /** An encoded message, in two parts so that the body need not be copied behind the head. */
-  record Encoded(byte[] head, byte[] body) {
-    int size() {
-      return head.length + body.length;
+  /** A frame, in parts so that a message's large arrays need not be copied. */
+  record Encoded(byte[] head, List<byte[]> body, int size) {
+    void writeTo(ByteBuf out) {
+      out.writeBytes(head);
+      body.forEach(out::writeBytes);
     }
   }
 
   /** Gives null for a message that is longer than a frame. */
   @Nullable Encoded encode() {
-    byte[] type = Codec.typeName(message).getBytes(US_ASCII);
-    byte[] body = Codec.encode(message);
-    int length = FIXED_BYTES + type.length + body.length;
+    List<byte[]> body = MessageCodec.encodeInParts(message);
+    long length = FIXED_BYTES;
+    for (byte[] part : body) {
+      length += part.length;
+    }
     if (length > MAX_BYTES) {
-      LOG.error("{} takes {} bytes, and is dropped", Codec.typeName(message), length);
+      LOG.error("{} takes {} bytes, and is dropped", message.getClass().getName(), length);
       return null;
     }
-    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES + FIXED_BYTES + type.length);
-    head.putInt(length).putInt(0);
+    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES + FIXED_BYTES);
+    head.putInt((int) length).putInt(0);
     head.put((byte) from.kind().ordinal()).putLong(from.id());
     head.put((byte) to.kind().ordinal()).putLong(to.id());
-    head.put((byte) type.length).put(type);
     CRC32C crc = new CRC32C();
     crc.update(head.array(), 2 * Integer.BYTES, head.capacity() - 2 * Integer.BYTES);
-    crc.update(body);
-    return new Encoded(head.putInt(Integer.BYTES, (int) crc.getValue()).array(), body);
+    body.forEach(crc::update);
+    head.putInt(Integer.BYTES, (int) crc.getValue());
+    return new Encoded(head.array(), body, Integer.BYTES + (int) length);
   }
 
   /**
@@ -66,14 +72,8 @@ public record Envelope(Address from, Address to, Message message) {
     }
     Address from = readAddress(link.from(), in);
     Address to = readAddress(link.to(), in);
-    int typeBytes = Byte.toUnsignedInt(in.get());
-    Class<? extends Message> type =
-        Codec.messageType(new String(bytes, in.position(), typeBytes, US_ASCII));
-    if (from == null || to == null || type == null) {
-      return null;
-    }
-    return new Envelope(
-        from, to, Codec.decode(bytes, in.position() + typeBytes, in.remaining() - typeBytes, type));
+    Message message = MessageCodec.decode(bytes, in.position(), in.remaining());
+    return from == null || to == null || message == null ? null : new Envelope(from, to, message);
   }
 
   private static @Nullable Address readAddress(int node, ByteBuffer in) {

@@ -113,7 +113,7 @@ final class PeerLink {
     }
     ByteBuf out = ByteBufAllocator.DEFAULT.directBuffer(bytes);
     for (Envelope.Encoded frame : frames) {
-      out.writeBytes(frame.head()).writeBytes(frame.body());
+      frame.writeTo(out);
     }
     peers.sentBytes.add(bytes);
     return out;

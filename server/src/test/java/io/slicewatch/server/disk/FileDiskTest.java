@@ -57,6 +57,40 @@ class FileDiskTest {
   }
 
   @Test
+  void largeAndSmallWritesAtAnyPlaceReadBackAsWritten() throws IOException {
+    Random random = new Random(1);
+    byte[] expected = new byte[0];
+    List<Boolean> matches = new CopyOnWriteArrayList<>();
+    try (FileDisk files = open()) {
+      DiskFile file = files.viewFor(Runnable::run).open("mixed");
+      for (int round = 0; round < 120; round++) {
+        int length = random.nextInt(1 << random.nextInt(4, 23));
+        int position = round % 4 == 0 ? random.nextInt(expected.length + 9000) : expected.length;
+        position &= round % 7 == 0 ? -4096 : -1;
+        byte[] bytes = new byte[length + 4];
+        random.nextBytes(bytes);
+        file.write(position, bytes, 3, length + 1);
+        expected = Arrays.copyOf(expected, Math.max(expected.length, position + length + 1));
+        System.arraycopy(bytes, 3, expected, position, length + 1);
+        if (round % 5 == 0) {
+          byte[] whole = expected;
+          file.read(0, Integer.MAX_VALUE, read -> matches.add(Arrays.equals(read, whole)));
+        } else if (round % 5 == 1) {
+          file.sync(() -> {});
+        } else if (round % 11 == 0) {
+          expected = Arrays.copyOf(expected, random.nextInt(expected.length) / 2);
+          file.truncate(expected.length);
+        }
+      }
+      file.close();
+    }
+
+    assertThat(matches).hasSize(24).containsOnly(true);
+    assertThat(Arrays.mismatch(Files.readAllBytes(root.resolve("mixed")), expected)).isEqualTo(-1);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void aFolderThatIsALinkIsReadAndALinkInsideItIsRefused() throws IOException {
     Path real = Files.createDirectories(root.resolve("large/log"));
     Files.writeString(real.resolve("head"), "stored");

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.world;
 
+import java.util.Objects;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Codec;
@@ -244,7 +246,7 @@ public final class Network {
   private Message throughCodec(Message message) {
     int sent = sentByType.merge(message.getClass(), 1, Integer::sum);
     return sent <= ALWAYS_ENCODED || sent % ENCODING_SAMPLE == 0
-        ? Codec.decode(Codec.encode(message), message.getClass())
+        ? Objects.requireNonNull(MessageCodec.decode(MessageCodec.encode(message)))
         : message;
   }
 }
