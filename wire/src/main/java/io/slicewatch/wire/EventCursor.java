@@ -160,10 +160,11 @@ public final class EventCursor {
   }
 
   private long varint(boolean check, long max) {
-    require(!check || Varints.validate(bytes, offset, limit) > 0);
+    int length = check ? Varints.validate(bytes, offset, limit) : Varints.length(bytes, offset);
+    require(length > 0);
     long value = Varints.read(bytes, offset);
     require(value >= 0 && value <= max);
-    offset += Varints.size(value);
+    offset += length;
     return value;
   }
 

@@ -57,7 +57,10 @@ public sealed interface Reply {
     INVALID
   }
 
-  /** Answers a data frame that wants it, once all that was taken up to that frame is committed. */
+  /**
+   * Answers a data frame that wants it, once all that was taken up to that frame is committed. One
+   * with {@link ClockReading#NONE} may also come unasked, just before a {@link Time}.
+   */
   record Ack(int handle, long nextSequence, long refusedCount, ClockReading clock)
       implements ToSource {
     private static final int TYPE = 0x23;

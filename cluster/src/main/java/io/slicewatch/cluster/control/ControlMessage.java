@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.clock.ClockVote;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -8,8 +7,8 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;

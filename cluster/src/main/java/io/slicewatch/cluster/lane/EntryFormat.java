@@ -27,10 +27,19 @@ final class EntryFormat {
 
   private EntryFormat() {}
 
+  /**
+   * The size at which an entry ends before its tick. Each costs two syncs and a message to every
+   * node, so a tick's events should fit. With one more frame it stays under 2 MiB, from which size
+   * the collector gives an array a region of its own.
+   */
+  static int fullBytes(long memoryBytes) {
+    return Math.clamp(memoryBytes >> 13, 512 << 10, 1792 << 10);
+  }
+
   /** Builds one entry after another. */
   static final class Writer implements RecordSink {
     /** An entry is larger only if it holds a large post, whose room is not kept afterwards. */
-    private static final int KEPT_BYTES = 1 << 20;
+    private static final int KEPT_BYTES = 2 << 20;
 
     private ByteWriter out = new ByteWriter(1 << 10);
 

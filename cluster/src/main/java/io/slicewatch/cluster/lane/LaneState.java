@@ -49,6 +49,9 @@ final class LaneState implements RecordSink {
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
 
+  /** The values of {@link #byRef}. Each tick visits all, and in an array their misses overlap. */
+  private @Nullable List<Source> listed;
+
   private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
   private final Map<Integer, Long> leases = new TreeMap<>();
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
@@ -160,6 +163,7 @@ final class LaneState implements RecordSink {
         frontier.commonNs());
     for (Source source : leaving) {
       byRef.remove(source.ref());
+      listed = null;
       byIdentity.remove(identityOf(source.info, source.visit), source);
       idleWeight -= idleWeightOf(source);
       release(source.declarations);
@@ -215,8 +219,11 @@ final class LaneState implements RecordSink {
     return unsettled;
   }
 
-  Collection<Source> sources() {
-    return byRef.values();
+  List<Source> sources() {
+    if (listed == null) {
+      listed = List.copyOf(byRef.values());
+    }
+    return listed;
   }
 
   int openSources() {
@@ -457,6 +464,7 @@ final class LaneState implements RecordSink {
   private Source add(int ref, SourceInfo info, int visit) {
     Source source = new Source(ref, info, visit, share(info.schemas()));
     byRef.put(ref, source);
+    listed = null;
     if (2 * byRef.size() > recent.length) {
       recent = new Source[2 * recent.length];
     }

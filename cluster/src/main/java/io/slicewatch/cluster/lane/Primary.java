@@ -45,13 +45,13 @@ final class Primary implements ClientListener {
   private static final long MIN_RETRY_NS = 100_000_000;
   private static final long MAX_RETRY_NS = 700_000_000;
   private static final long RETRY_NS_A_SOURCE = 500_000;
-  private static final int ENTRY_BYTES = 512 << 10;
   private static final int MAX_WAITING_REPLIES = 500_000;
   private static final long REPORT_NS = 2_000_000_000L;
 
   private final Context context;
   private final ClusterClock clock;
   private final int lane;
+  private final int entryBytes;
   private final LaneState committed;
   private final Draft draft;
   private final Prompter prompter;
@@ -105,6 +105,7 @@ final class Primary implements ClientListener {
     this.map = map;
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
+    this.entryBytes = EntryFormat.fullBytes(services.memoryBytes());
 
     this.committed = committed;
     this.reportedEvents = committed.accepted();
@@ -297,6 +298,15 @@ final class Primary implements ClientListener {
     return clock.reading(stampNs, receivedNs);
   }
 
+  /** The offset of the entry that is being written. */
+  long draftOffset() {
+    return draft.offset();
+  }
+
+  boolean isCommitted(long offset) {
+    return offset < draft.offset() - draft.entriesInFlight();
+  }
+
   DataFrame frameView() {
     return frameView;
   }
@@ -374,7 +384,7 @@ final class Primary implements ClientListener {
 
   private void finishTaking() {
     intake.settle();
-    if (draft.size() >= ENTRY_BYTES) {
+    if (draft.size() >= entryBytes) {
       draft.frontier(draft.state().frontier());
     }
   }

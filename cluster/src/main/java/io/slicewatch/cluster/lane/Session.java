@@ -24,6 +24,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   /** Each rise of a credit costs a frame from every source that waits for it. */
   private static final long NS_BETWEEN_CREDITS = 200_000_000;
 
+  private static final long NO_OFFSET = Long.MAX_VALUE;
+
   private final Primary lane;
   private final ClientListener.Client client;
   private final Map<Integer, Source> sources = new HashMap<>();
@@ -35,6 +37,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private boolean takesCredit;
   private long creditNs = Reply.Credit.UNLIMITED;
   private long creditSentNs;
+
+  // What the last frame would have been told, had it asked, and the entry that must commit first.
+  private long unaskedNext;
+  private long unaskedRefused;
+  private long unaskedOffset = NO_OFFSET;
 
   Session(Primary lane, ClientListener.Client client) {
     this.lane = lane;
@@ -102,6 +109,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     sendCredit(nowNs);
+    unaskedNext = source.nextSequence;
+    unaskedRefused = source.refused;
+    unaskedOffset = frame.wantsAck() ? NO_OFFSET : lane.draftOffset();
     if (frame.wantsAck()) {
       int asker = handle;
       long next = source.nextSequence;
@@ -118,12 +128,26 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     long nowNs = lane.nowNs();
     switch (request) {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
-      case Request.AskTime ask ->
-          client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs)).encode());
+      case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }
+  }
+
+  /**
+   * A write costs several times what reading a frame does, and an acknowledgement that shares this
+   * one is free. An emitter that gets them so has no need to ask for any. It gets none while the
+   * lane commits nothing, or has news that goes with an answer to such a request.
+   */
+  private void tellTime(Request.AskTime ask, long nowNs) {
+    if (lane.isCommitted(unaskedOffset)
+        && periodNs == lane.periodNs()
+        && nodes.equals(lane.nodes())) {
+      unaskedOffset = NO_OFFSET;
+      client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, ClockReading.NONE).encode());
+    }
+    client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs)).encode());
   }
 
   private void hello(Request.Hello hello, long nowNs) {
@@ -180,6 +204,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     if (lastSource == null || handle != asked) {
       lastSource = sources.get(asked);
       handle = asked;
+      unaskedOffset = NO_OFFSET;
     }
     if (lastSource == null) {
       throw new WireException("no source has said hello as " + asked);
@@ -190,6 +215,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private void release(int released) {
     Source source = sources.remove(released);
     lastSource = null;
+    unaskedOffset = NO_OFFSET;
     if (source != null) {
       letGo(source);
     }

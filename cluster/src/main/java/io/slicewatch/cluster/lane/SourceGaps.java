@@ -67,7 +67,9 @@ final class SourceGaps {
    * newcomer may. Otherwise the frontier stands for its promises.
    */
   void noteArrears(Source source) {
-    boolean isBehind = source.promiseNs < draft.state().floorNs(source);
+    boolean isBehind =
+        source.promiseNs < draft.state().frontier().commonNs()
+            && source.promiseNs < draft.state().floorNs(source);
     if (source.phase == Note.Phase.WATCHED && isBehind != source.isInArrears()) {
       long sinceNs = isBehind ? source.promiseNs + 1 : 0;
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, sinceNs));

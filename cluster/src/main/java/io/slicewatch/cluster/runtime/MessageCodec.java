@@ -29,8 +29,7 @@ public final class MessageCodec {
 
   private static final Map<Integer, Listing> BY_ID = index(Listing::id);
   private static final Map<String, Listing> BY_NAME = index(Listing::className);
-  private static final Map<Integer, Class<? extends Message>> CLASSES =
-      new ConcurrentHashMap<>();
+  private static final Map<Integer, Class<? extends Message>> CLASSES = new ConcurrentHashMap<>();
 
   private MessageCodec() {}
 

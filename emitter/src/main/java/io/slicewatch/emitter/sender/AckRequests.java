@@ -5,6 +5,7 @@ import io.slicewatch.wire.DataFrame.Asks;
 /**
  * Decides which of a source's frames ask for an acknowledgement. Sending one costs a lane more than
  * reading a frame, so that is once a second, unless something waits for records not yet asked for.
+ * A source that keeps asking for the time gets acknowledgements with it, and so asks for none.
  */
 final class AckRequests {
   private static final long INTERVAL_NS = 900_000_000;
@@ -28,6 +29,11 @@ final class AckRequests {
   /** The unacknowledged records are going to be sent again. */
   void rewind() {
     askedSequence = outbox.acknowledgedSequence();
+  }
+
+  /** An acknowledgement has come that was not asked for. */
+  void cameUnasked() {
+    askedNs = sender.nowNs();
   }
 
   /** Returns what the frame that has just been filled asks for. */

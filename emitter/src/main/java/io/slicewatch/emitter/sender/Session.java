@@ -4,6 +4,7 @@ import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Visits;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DataFrame.Asks;
 import io.slicewatch.wire.DropReason;
@@ -518,6 +519,9 @@ public final class Session extends Party {
   private void onAck(Reply.Ack ack) {
     boolean wasWaiting = isHalfUnacknowledged();
     acknowledge(ack.nextSequence(), ack.refusedCount());
+    if (ack.clock().equals(ClockReading.NONE)) {
+      ackRequests.cameUnasked();
+    }
     if (isAwaited() || wasWaiting) {
       moveOn(false);
     }

@@ -1,12 +1,12 @@
 package io.slicewatch.server.disk;
 
-import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Writes past the page cache. Logs and checkpoints are written once and seldom read, and caching
  * them costs the kernel more than all else that it does with them. See journal/direct-writes.md.
  *
- * <p>Only whole blocks can be written so. The ragged ends of a write go through the cache, so a file
- * has the same bytes and length either way, and a sync of either channel covers both.
+ * <p>Only whole blocks can be written so. The ragged ends of a write go through the cache, so a
+ * file has the same bytes and length either way, and a sync of either channel covers both.
  */
 final class DirectWrites {
   /** A shorter write is not worth a request to the device of its own. */
@@ -29,7 +29,19 @@ final class DirectWrites {
       ThreadLocal.withInitial(
           () -> ByteBuffer.allocateDirect(STAGE_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
+  private static final OpenOption DIRECT = directOption();
+
   private DirectWrites() {}
+
+  /** The JDK exports this option, but its compiler warns of any code that names it. */
+  private static OpenOption directOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK lacks the module jdk.unsupported", e);
+    }
+  }
 
   /** Whether the blocks of a folder's file system are small enough. */
   static boolean suit(Path folder) {
@@ -43,7 +55,7 @@ final class DirectWrites {
   /** Opens an existing file a second time. Gives null if its file system cannot write so. */
   static @Nullable FileChannel open(Path file) {
     try {
-      return FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+      return FileChannel.open(file, WRITE, DIRECT);
     } catch (IOException | UnsupportedOperationException unsupported) {
       return null;
     }

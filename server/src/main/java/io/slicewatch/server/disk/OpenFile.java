@@ -1,14 +1,14 @@
 package io.slicewatch.server.disk;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;

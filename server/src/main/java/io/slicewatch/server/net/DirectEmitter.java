@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -28,10 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
 
-  private static final EpollIoOps READING = EpollIoOps.EPOLLIN;
-  private static final EpollIoOps WRITING = EpollIoOps.EPOLLOUT;
+  /** Otherwise epoll asks each socket that it has reported once more, when that is cold again. */
+  private static final EpollIoOps ONCE = EpollIoOps.EPOLLET;
 
-  /** Bounds one connection's share of a round. Epoll reports what is left. */
+  private static final EpollIoOps READING =
+      EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLRDHUP).with(ONCE);
+  private static final EpollIoOps WRITING = EpollIoOps.EPOLLOUT.with(ONCE);
+
+  /** Bounds one connection's share of a round. */
   private static final int MAX_READS = 8;
 
   private final Channel channel;
@@ -123,13 +128,23 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
           return;
         }
         take(in.setIndex(0, count));
-        if (count < in.capacity()) {
+        // An end that came with the last bytes is not reported again.
+        if (count == 0 || (count < in.capacity() && !hasEnded(event))) {
           return;
         }
+      }
+      if (!closeWhenWritten) {
+        // Asking again has epoll report what is left.
+        await(unwritten == null ? READING : READING.with(WRITING));
       }
     } catch (IOException broken) {
       abort();
     }
+  }
+
+  private static boolean hasEnded(IoEvent event) {
+    EpollIoOps ready = ((EpollIoEvent) event).ops();
+    return ready.contains(EpollIoOps.EPOLLRDHUP) || ready.contains(EpollIoOps.EPOLLERR);
   }
 
   @Override

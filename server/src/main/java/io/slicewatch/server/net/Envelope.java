@@ -1,14 +1,11 @@
 package io.slicewatch.server.net;
 
-import java.util.List;
 import io.netty.buffer.ByteBuf;
-import io.slicewatch.cluster.runtime.MessageCodec;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

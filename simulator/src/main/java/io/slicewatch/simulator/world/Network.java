@@ -1,11 +1,9 @@
 package io.slicewatch.simulator.world;
 
-import java.util.Objects;
-import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
