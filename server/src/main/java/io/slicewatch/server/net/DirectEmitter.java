@@ -35,6 +35,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
   private static final EpollIoOps READING =
       EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLRDHUP).with(ONCE);
   private static final EpollIoOps WRITING = EpollIoOps.EPOLLOUT.with(ONCE);
+  private static final EpollIoOps BOTH = READING.with(EpollIoOps.EPOLLOUT);
 
   /** Bounds one connection's share of a round. */
   private static final int MAX_READS = 8;
@@ -135,7 +136,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
       }
       if (!closeWhenWritten) {
         // Asking again has epoll report what is left.
-        await(unwritten == null ? READING : READING.with(WRITING));
+        await(unwritten == null ? READING : BOTH);
       }
     } catch (IOException broken) {
       abort();
@@ -168,7 +169,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
     if (out.isReadable() && !aborted) {
       if (unwritten == null) {
         unwritten = channel.alloc().directBuffer(out.readableBytes());
-        await(READING.with(WRITING));
+        await(BOTH);
       }
       setUnreadBytes(unwritten.discardSomeReadBytes().writeBytes(out).capacity());
     }
