@@ -1,5 +1,12 @@
 package io.slicewatch.simulator;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.emitter.Emitter;
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +58,42 @@ class CadenceTest {
     assertThat(lane.sources())
         .hasSize(sources)
         .allMatch(source -> source.state() == LaneStatus.State.ON_TIME);
+    world.shutDown();
+  }
+
+  @Test
+  void aBusySourceIsAcknowledgedWithoutAskingButOnlyForWhatIsCommitted() {
+    World world = new World(1);
+    Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30));
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    Emitter emitter = host.start(EmitterHost.small("busy").declare(tick));
+    Consumer<Integer> emit =
+        count -> {
+          for (int i = 0; i < count; i++) {
+            var _ = emitter.event(tick).set("counter", "c").emit();
+            world.runFor(Duration.ofMillis(50));
+          }
+        };
+    emit.accept(100);
+    List<Boolean> asks = new ArrayList<>();
+    world
+        .network()
+        .setFrameObserver(frame -> {
+          if (DataFrame.isData(frame, 0, frame.length)) {
+            asks.add(new DataFrame().read(frame, 0, frame.length).wantsAck());
+          }
+        });
+
+    emit.accept(100);
+    assertThat(asks).hasSizeGreaterThan(15).containsOnly(false);
+    assertThat(emitter.stats().accepted()).isGreaterThanOrEqualTo(188);
+
+    world.network().setFilter((_, _, message) -> message instanceof LogMessage.Synced);
+    emit.accept(30);
+    assertThat(emitter.stats().accepted()).isLessThanOrEqualTo(200);
+    assertThat(asks).contains(true);
     world.shutDown();
   }
 }

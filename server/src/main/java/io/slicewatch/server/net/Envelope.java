@@ -24,12 +24,7 @@ public record Envelope(Address from, Address to, Message message) {
   private static final int FIXED_BYTES = Integer.BYTES + 2 * (1 + Long.BYTES);
 
   /** A frame, in parts so that a message's large arrays need not be copied. */
-  record Encoded(byte[] head, List<byte[]> body, int size) {
-    void writeTo(ByteBuf out) {
-      out.writeBytes(head);
-      body.forEach(out::writeBytes);
-    }
-  }
+  record Encoded(byte[] head, List<byte[]> body, int size) {}
 
   /** Gives null for a message that is longer than a frame. */
   @Nullable Encoded encode() {

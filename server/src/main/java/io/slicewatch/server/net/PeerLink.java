@@ -1,5 +1,7 @@
 package io.slicewatch.server.net;
 
+import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -49,6 +51,11 @@ final class PeerLink {
   private final Queue<Envelope.Encoded> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
+
+  /** The rest of the frames that have left the queue. */
+  private final Queue<ByteBuffer> unwritten = new ArrayDeque<>();
+
+  private long unwrittenBytes;
   private @Nullable Channel channel;
   private boolean connecting;
   private volatile long greetedNs;
@@ -88,7 +95,7 @@ final class PeerLink {
       connect();
     } else if (!draining) {
       draining = true;
-      while (open.isWritable() && !queue.isEmpty()) {
+      while (open.isWritable() && !(queue.isEmpty() && unwritten.isEmpty())) {
         ByteBuf out = gather();
         int bytes = out.readableBytes();
         Sockets.when(
@@ -104,17 +111,25 @@ final class PeerLink {
     }
   }
 
+  /** A large frame goes in pieces, which stay in the processor's cache and in Netty's pool. */
   private ByteBuf gather() {
-    List<Envelope.Encoded> frames = new ArrayList<>();
-    int bytes = 0;
-    while (bytes < WRITE_BYTES && !queue.isEmpty()) {
-      frames.add(queue.remove());
-      bytes += frames.getLast().size();
+    while (unwrittenBytes < WRITE_BYTES && !queue.isEmpty()) {
+      Envelope.Encoded frame = queue.remove();
+      unwritten.add(ByteBuffer.wrap(frame.head()));
+      frame.body().forEach(part -> unwritten.add(ByteBuffer.wrap(part)));
+      unwrittenBytes += frame.size();
     }
+    int bytes = (int) Math.min(unwrittenBytes, WRITE_BYTES);
     ByteBuf out = ByteBufAllocator.DEFAULT.directBuffer(bytes);
-    for (Envelope.Encoded frame : frames) {
-      frame.writeTo(out);
+    while (out.writerIndex() < bytes) {
+      ByteBuffer part = unwritten.element();
+      int length = Math.min(part.remaining(), bytes - out.writerIndex());
+      out.writeBytes(part.array(), part.position(), length);
+      if (!part.position(part.position() + length).hasRemaining()) {
+        unwritten.remove();
+      }
     }
+    unwrittenBytes -= bytes;
     peers.sentBytes.add(bytes);
     return out;
   }
@@ -213,6 +228,9 @@ final class PeerLink {
     boolean wasRefused = channel != null && System.nanoTime() - greetedNs < REFUSAL_NS;
     refusals = wasRefused ? Math.min(refusals + 1, LEAST_REFUSALS) : 0;
     channel = null;
+    unwritten.clear();
+    count(-unwrittenBytes);
+    unwrittenBytes = 0;
     for (Envelope.Encoded frame = queue.poll(); frame != null; frame = queue.poll()) {
       count(-frame.size());
     }

@@ -69,7 +69,7 @@ public final class Peers implements AutoCloseable {
   private static final HeldBytes HALF_READ = new HeldBytes(Runtime.getRuntime().maxMemory() / 8);
 
   // A link keeps its read buffer between messages, as long as all of them together stay small.
-  private static final long MAX_KEPT_BYTES = 2 << 20;
+  private static final long MAX_KEPT_BYTES = 4 << 20;
   private static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private static final long LIVE_FOR_NS = 4_000_000_000L;

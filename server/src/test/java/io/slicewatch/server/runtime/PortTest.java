@@ -98,6 +98,22 @@ class PortTest {
     }
   }
 
+  @Test
+  void anEndThatComesWithTheLastFrameIsNoticed() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      try (Socket socket = node.connect()) {
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(Protocol.preamble(LANE));
+        socket.getOutputStream().write(frame(new byte[5]));
+        assertThat(readFrame(socket)).hasSize(5);
+        socket.getOutputStream().write(frame(new byte[7]));
+        socket.shutdownOutput();
+
+        assertThat(closed.poll(60, SECONDS)).isEqualTo("lane");
+      }
+    }
+  }
+
   private static void assertEchoesInPieces(Socket socket, byte[] token) throws IOException {
     Random random = new Random(1);
     List<byte[]> payloads = new ArrayList<>();
