@@ -36,11 +36,13 @@ import tools.jackson.databind.JsonNode;
     name = "node",
     description = {
       "Run one node in the foreground.",
-      "With only --data it runs as it last did. An empty folder needs --init or --join."
+      "With only --data it runs as it last did. An empty folder needs --init, --join or --bootstrap."
     },
     subcommands = {
       MemberCommands.Drain.class,
+      MemberCommands.CanStop.class,
       MemberCommands.Vouch.class,
+      MemberCommands.GiveUp.class,
       MemberCommands.OverrideVoters.class
     })
 final class NodeCommand implements Callable<Integer> {
@@ -67,6 +69,13 @@ final class NodeCommand implements Callable<Integer> {
       names = "--init",
       description = "On an empty folder, start a new cluster. Give it once, to one node.")
   boolean init;
+
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Like --join, with one list of all the nodes for each of them. The first starts a new cluster only if every one answers and is empty.")
+  @Nullable String bootstrap;
 
   @Option(
       names = "--host",
@@ -98,6 +107,16 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
   @Nullable String machine;
+
+  // Spreads copies and voters over zones, so that one of three can be lost. It is off because a
+  // node cannot know its zone, and copies in two zones pay for traffic between them. Set it on
+  // every
+  // node of a cluster that spans three or more. See journal/zones.md.
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Equal for machines that can fail together, such as a rack or a cloud's zone.")
+  @Nullable String zone;
 
   // Keeps nodes on one machine from each starting threads for all its cores; the gain has not been
   // measured. It is off because a node usually has its machine or container to itself. Set it when
@@ -144,6 +163,11 @@ final class NodeCommand implements Callable<Integer> {
       Node node;
       try {
         key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
+        if (bootstrap != null) {
+          boolean isEmpty = Membership.read(path) == null && StoredState.of(folder).isEmpty();
+          init = isEmpty && Bootstrap.shouldFound(ClusterOption.parse(bootstrap), settings, key);
+          join = init ? null : bootstrap;
+        }
         node = new Node(folder, settings, key);
       } catch (UnknownHostException e) {
         // Names may not resolve yet at boot, and a supervisor restarts after this status.
@@ -169,14 +193,17 @@ final class NodeCommand implements Callable<Integer> {
     if (init && join != null) {
       throw CommandFailure.badInput("give --init or --join, not both");
     }
+    if (bootstrap != null && (init || join != null)) {
+      throw CommandFailure.badInput("--bootstrap takes the place of --init and --join");
+    }
     if (local == null && init && member) {
       throw CommandFailure.badInput(path + " is a member of a cluster already. Leave out --init");
     }
-    if (local == null && !init && join == null && !member) {
+    if (local == null && !init && join == null && bootstrap == null && !member) {
       throw CommandFailure.badInput(
           path + " holds no node. Give --join HOST:PORT to join a cluster, or --init to start one");
     }
-    if (!foundingOptions.arguments().isEmpty() && !init) {
+    if (!foundingOptions.arguments().isEmpty() && !init && bootstrap == null) {
       throw CommandFailure.badInput(
           "--source-wait, --keep-verdicts, --lanes and --shards go with --init");
     }
@@ -194,18 +221,22 @@ final class NodeCommand implements Callable<Integer> {
     if (machine != null && !machine.matches("[\\w.:/-]{1,200}")) {
       throw CommandFailure.badInput("--machine takes letters, digits and . : / - _");
     }
+    if (zone != null && !zone.matches("[\\w.:/-]{0,200}")) {
+      throw CommandFailure.badInput("--zone takes letters, digits and . : / - _");
+    }
   }
 
   private NodeSettings settings(@Nullable NodeSettings stored) {
     NodeSettings last =
         stored != null
             ? stored
-            : new NodeSettings(LOOPBACK, DEFAULT_PORT, null, null, null, null, null);
+            : new NodeSettings(LOOPBACK, DEFAULT_PORT, null, null, null, null, null, null);
     return new NodeSettings(
         host != null ? host : last.host(),
         port != null ? port : last.port(),
         bind != null ? bind : last.bind(),
         machine != null ? machine : last.machine(),
+        zone != null ? zone : last.zone(),
         cores != null ? cores : last.cores(),
         memoryBytes != null ? memoryBytes : last.memoryBytes(),
         credentials != null ? credentials.toAbsolutePath() : last.credentials());

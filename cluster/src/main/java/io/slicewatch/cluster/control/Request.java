@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
@@ -90,10 +91,20 @@ public sealed interface Request extends Message {
   record SuspendRules(List<String> rules, boolean resume) implements Request {}
 
   /**
-   * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with
-   * {@link Reply.Done}. The node leaves the map once it holds nothing.
+   * Starts to empty some nodes, which may be dead, or with {@code cancel} stops that. Answered with
+   * {@link Reply.Done}. Each leaves the map once it holds nothing.
    */
-  record Drain(int node, boolean cancel) implements Request {}
+  record Drain(List<Integer> nodes, boolean cancel) implements Request {
+    public Drain(int node, boolean cancel) {
+      this(List.of(node), cancel);
+    }
+  }
+
+  /**
+   * Says that the agent's own process is about to end. Answered with {@link Reply.Done} once other
+   * nodes have taken over its logs, however long that takes.
+   */
+  record HandOver() implements Request {}
 
   /**
    * Declares that a restarted node's disk is not an old copy, so that the logs that wait for its
@@ -106,6 +117,18 @@ public sealed interface Request extends Message {
       this(node, false);
     }
   }
+
+  /**
+   * Declares that some nodes are gone for good with their disks, and drains them. What only they
+   * held becomes a gap. Answered with {@link Reply.Done}.
+   */
+  record GiveUpDisks(List<Integer> nodes) implements Request {}
+
+  /**
+   * Gives a new cluster the settings of one that is lost, whose events are a past that no rule here
+   * has seen. Answered with {@link Reply.Done}.
+   */
+  record Succeed(Settings earlier) implements Request {}
 
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that

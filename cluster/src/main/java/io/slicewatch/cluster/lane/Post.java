@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,24 @@ public record Post(
       List<Line> lines) {
     Part withoutLines() {
       return new Part(source, numbering, incarnation, firstSequence, ownTimes, List.of());
+    }
+
+    /** How many records its lines come from. The events of one record have one number. */
+    int records() {
+      return (int) IntStream.range(0, lines.size()).filter(this::startsRecord).count();
+    }
+
+    /** How many lines its first few records have. */
+    int linesOf(long records) {
+      return IntStream.range(0, lines.size())
+          .filter(this::startsRecord)
+          .skip(records)
+          .findFirst()
+          .orElse(lines.size());
+    }
+
+    private boolean startsRecord(int line) {
+      return line == 0 || lines.get(line).number != lines.get(line - 1).number;
     }
 
     Part withAnothersKey() {

@@ -19,7 +19,6 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,6 +76,7 @@ final class Primary implements ClientListener {
   private final Admission admission;
   private final Misfits misfits;
   private final Shedder shedder;
+  private final StandbyRoll standbys;
   private final ChangeMarks marks;
   private final Feed feed;
   private final DataFrame frameView = new DataFrame();
@@ -155,6 +155,7 @@ final class Primary implements ClientListener {
             refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
+    standbys = new StandbyRoll(context, map, lane);
 
     feed =
         new Feed(
@@ -286,8 +287,13 @@ final class Primary implements ClientListener {
     return new Session(this, client);
   }
 
-  void connectionClosed() {
+  void connectionClosed(Client client) {
     connections--;
+    standbys.closed(client);
+  }
+
+  StandbyRoll standbys() {
+    return standbys;
   }
 
   long nowNs() {
@@ -317,8 +323,7 @@ final class Primary implements ClientListener {
 
   /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
   Reply.@Nullable Move redirect(Request.Hello hello) {
-    if (hello.kind() == SourceKind.PLAIN
-        || draft.state().find(hello.source(), hello.visit()) != null) {
+    if (!hello.kind().hasHomeLane() || draft.state().find(hello.source(), hello.visit()) != null) {
       return null;
     }
     int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();
@@ -410,6 +415,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    standbys.follow(newer);
     misfits.follow(newer);
     ruleFrontiers.follow(newer);
     admission.follow(map, lane);
@@ -428,6 +434,7 @@ final class Primary implements ClientListener {
     rollback.tick(map);
     timeDoubts.log(map, lane);
     shedder.advise(this::move);
+    standbys.tick();
     admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
@@ -496,6 +503,8 @@ final class Primary implements ClientListener {
         postWatermark.overdueNodes(),
         state.openSources(),
         connections,
+        standbys.parked(),
+        standbys.isComplete(),
         committed.accepted(),
         byType,
         refused,

@@ -70,7 +70,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
-    lane.connectionClosed();
+    lane.connectionClosed(client);
   }
 
   @Override
@@ -130,6 +130,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
       case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
+      case Request.StandsBy where -> lane.standbys().heard(client, where.address());
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

@@ -5,7 +5,6 @@ import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
-import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.engine.rings.RingStore;
 import java.util.BitSet;
@@ -28,6 +27,7 @@ final class KeySteps {
   private final MatchWindow window;
   private final UndoLog undoLog;
   private final PassTerms pass;
+  private final KeySums sums;
   private final int turn;
   private final RowImage row = new RowImage();
   private PassTimes times;
@@ -53,60 +53,33 @@ final class KeySteps {
     this.undoLog = undoLog;
     this.mayOpen = rings.hasRoom();
     this.pass = pass;
+    this.sums = new KeySums(window, pass, moves);
     this.times = times;
     this.turn = turn;
   }
 
   /** An event that is not due matters to its row only if it can race with a deadline that is. */
-  boolean needsRow(int position) {
+  private boolean needsRow(int position) {
     long timeNs = window.timesNs[position];
     return timeNs > times.cutNs()
         && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
   }
 
   /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
-  boolean mayBeIdle(int head) {
+  private boolean mayBeIdle(int head) {
     int opening = pass.families[window.entrances[head]].openingSlots;
     return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
   }
 
-  /** Takes a key that has one event. */
-  void takeAlone(int head) {
-    int entrance = window.entrances[head];
-    FamilyTerms terms = pass.families[entrance];
-    long members = pass.applying[entrance];
-    long timeNs = window.timesNs[head];
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    if (!times.isDue(timeNs)
-        || (window.summaries[head] & MatchWindow.UNUSUAL) != 0
-        || terms.hasBusyParent(batch, match)) {
-      takeUnusual(head, terms, members);
-      return;
-    }
-    // The rest is conclude(), for the commonest case, and gives up before it has changed anything.
-    long hash = window.hashes[head];
-    byte[] key = batch.keyBytes(match);
-    int at = batch.keyAt(match);
-    int length = batch.keyLength(match);
-    long found = rings.find(hash, terms.family, key, at, length);
-    place = found;
-    read(terms);
-    long absent = members & ~row.shape.members;
-    long byNs = Math.max(times.untilNs(), timeNs + times.marginNs());
-    undoLog.offer(head, row);
-    if ((absent != 0 && (!mayOpen || terms.heldByEngine(absent, batch, match) != 0))
-        || firstDeadlineNs() <= byNs
-        || step(pass.entrances[entrance], members, batch, match, timeNs) != 0
-        || firstDeadlineNs() <= byNs) {
-      takeUnusual(head, terms, members);
-    } else if (found != RingStore.NONE || row.shape.members != 0) {
-      undoLog.keep();
-      rings.put(hash, found, key, at, length, row);
-    }
+  /** Whether a key's events will surely be read, and none is unusual. */
+  boolean needsEachEvent(int head) {
+    return !mayBeIdle(head) && (window.summaries[head] & MatchWindow.UNUSUAL) == 0;
   }
 
-  private void takeUnusual(int head, FamilyTerms terms, long members) {
+  /** Takes a key that has one event. */
+  void takeAlone(int head) {
+    FamilyTerms terms = pass.families[window.entrances[head]];
+    long members = pass.applying[window.entrances[head]];
     BatchMatches batch = window.batch(head);
     int match = window.match(head);
     long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
@@ -119,8 +92,9 @@ final class KeySteps {
     }
   }
 
-  /** Takes a key that has more. */
-  void takeSeveral(int head) {
+  /** Takes a key that has more, given its index in the window's heads. */
+  void takeSeveral(int index) {
+    int head = window.heads[index];
     FamilyTerms terms = pass.families[window.entrances[head]];
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     long members = terms.membersOf(slots);
@@ -134,9 +108,12 @@ final class KeySteps {
         && terms.heldByEngine(members, window.batch(head), window.match(head)) == 0) {
       return;
     }
-    int count = window.collect(head, 0);
-    if (!window.haveOneKey(count)) {
-      forwardEach(head, terms, count, members);
+    int count = window.groups.collect(index, 0);
+    boolean isUsual = !mayRace && !hasBusyParent && slots == window.summaries[head];
+    if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
+      return;
+    } else if (!window.haveOneKey(count)) {
+      forwardEach(head, terms, window.collect(head, 0), members);
       return;
     }
     long eventful = hasBusyParent ? members : 0;
@@ -155,6 +132,22 @@ final class KeySteps {
     eventful |=
         mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
     conclude(head, terms, count, members, eventful);
+  }
+
+  /** Takes a key whose events only add to totals, or changes nothing and returns false. */
+  private boolean takeAsSums(int head, FamilyTerms terms, int count, long members) {
+    read(terms);
+    long absent = members & ~row.shape.members;
+    if (absent != 0
+        && (!mayOpen || terms.heldByEngine(absent, window.batch(head), window.match(head)) != 0)) {
+      return false;
+    }
+    undoLog.offer(head, row);
+    hasStepped = sums.play(row, count, times);
+    if (put(head)) {
+      undoLog.keep();
+    }
+    return hasStepped;
   }
 
   /** Whether no event of a key has a line to try, or a deadline to race with. */
@@ -241,23 +234,13 @@ final class KeySteps {
       return;
     }
     rings.read(place, row);
-    if ((row.shape.members & terms.removed) != 0 || firstDeadlineNs() <= terms.latestCutNs) {
+    if ((row.shape.members & terms.removed) != 0 || row.firstDeadlineNs() <= terms.latestCutNs) {
       long expired = 0;
       for (ShapePart part : row.shape.parts) {
         expired |= row.deadlineNs(part) <= terms.cutNs(part.member()) ? 1L << part.member() : 0;
       }
       moves.drop(row, expired);
     }
-  }
-
-  /** No part of the row is due before the time that this returns. */
-  private long firstDeadlineNs() {
-    RowShape shape = row.shape;
-    long firstNs = Long.MAX_VALUE;
-    for (int stamp = 0; stamp < shape.stamps; stamp++) {
-      firstNs = Math.min(firstNs, row.words[2 * stamp] + shape.shortestNs[stamp]);
-    }
-    return firstNs;
   }
 
   /** Steps the row for some members and returns 0, or returns members for which it cannot. */
@@ -312,7 +295,7 @@ final class KeySteps {
    */
   private long passDeadlines(
       FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
-    return (row.shape.timed & members) == 0 || firstDeadlineNs() > byNs
+    return (row.shape.timed & members) == 0 || row.firstDeadlineNs() > byNs
         ? 0
         : passDue(terms, members, previousNs, nextNs, byNs);
   }
