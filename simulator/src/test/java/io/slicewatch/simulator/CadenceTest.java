@@ -1,17 +1,12 @@
 package io.slicewatch.simulator;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
-import io.slicewatch.cluster.log.LogMessage;
-import io.slicewatch.wire.DataFrame;
-import io.slicewatch.emitter.Emitter;
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -19,8 +14,13 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.DataFrame;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

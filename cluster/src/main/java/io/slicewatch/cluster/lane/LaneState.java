@@ -220,9 +220,7 @@ final class LaneState implements RecordSink {
   }
 
   List<Source> sources() {
-    if (listed == null) {
-      listed = List.copyOf(byRef.values());
-    }
+    listed = listed == null ? List.copyOf(byRef.values()) : listed;
     return listed;
   }
 

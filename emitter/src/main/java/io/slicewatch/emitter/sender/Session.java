@@ -305,7 +305,7 @@ public final class Session extends Party {
    */
   private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
     long nowNs = sender.nowNs();
-    if (tick && !owesFrame && needsReading(nowNs)) {
+    if (tick && !owesFrame && needsReading(lane, nowNs)) {
       owesFrame = true;
       awaitReading(isAwaited() ? nowNs : nowNs - RECENT_READING_NS);
       return;
@@ -316,10 +316,10 @@ public final class Session extends Party {
     }
   }
 
-  private boolean needsReading(long nowNs) {
+  private boolean needsReading(LaneConnection lane, long nowNs) {
     ClusterTime time = sender.clusterTime();
     return outbox.needsReadings()
-        && ((outbox.hasUnsent() && budgetBytes() > 0)
+        && ((outbox.hasUnsent() && budgetBytes() > 0 && !outbox.isOutOfCredit(lane.creditNs()))
             ? isAwaited() || !time.history().confirms(nowNs - RECENT_READING_NS)
             : ring != null && !time.isFreshAt(nowNs));
   }

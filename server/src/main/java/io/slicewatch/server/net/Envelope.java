@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.netty.buffer.ByteBuf;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.runtime.MessageCodec;

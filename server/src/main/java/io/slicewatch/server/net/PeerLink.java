@@ -1,7 +1,5 @@
 package io.slicewatch.server.net;
 
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -21,8 +19,8 @@ import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
