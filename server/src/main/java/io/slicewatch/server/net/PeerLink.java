@@ -125,7 +125,7 @@ final class PeerLink {
     while (out.writerIndex() < bytes) {
       ByteBuffer part = unwritten.element();
       int length = Math.min(part.remaining(), bytes - out.writerIndex());
-      out.writeBytes(part.array(), part.position(), length);
+      out.writeBytes(part.slice(part.position(), length));
       if (!part.position(part.position() + length).hasRemaining()) {
         unwritten.remove();
       }
