@@ -7,8 +7,8 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
@@ -155,15 +155,14 @@ public sealed interface ControlMessage extends Message {
   record Answer(long id, long version, Parcel reply) implements ControlMessage {}
 
   /** A message inside another. */
-  record Parcel(String type, byte[] bytes) {
+  record Parcel(byte[] bytes) {
     public static Parcel of(Message message) {
-      return new Parcel(Codec.typeName(message), Codec.encode(message));
+      return new Parcel(MessageCodec.encode(message));
     }
 
     /** Null if this release does not know the type. */
     public @Nullable Message open() {
-      Class<? extends Message> known = Codec.messageType(type);
-      return known == null ? null : Codec.decode(bytes, known);
+      return MessageCodec.decode(bytes);
     }
   }
 
