@@ -133,7 +133,8 @@ public final class SieveComparison {
             .collect(Collectors.joining());
     String rules = Traffic.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
     this.variant = variant;
-    this.program = Program.of(List.of(AppliedRules.always(RuleSet.compile(rules)).placingByOwnKey(true)), 0);
+    this.program =
+        Program.of(List.of(AppliedRules.always(RuleSet.compile(rules)).placingByOwnKey(true)), 0);
     long width = Long.divideUnsigned(-1, SHARDS) + 1;
     for (int shard = 0; shard < SHARDS; shard++) {
       ranges.add(new PositionRange(shard * width, (shard + 1) * width - 1));

@@ -114,7 +114,7 @@ final class Changes {
             Set.of(),
             false,
             true,
- Sieve.IS_ON);
+            Sieve.IS_ON);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param typesBefore the event types that any lane accepted with an earlier time
  * @param adjusts whether an edit of only messages and limits applies in place. A change that
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
- * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A change
- *     that an earlier release stored lacks this
+ * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
+ *     change that an earlier release stored lacks this
  */
 public record Change(
     int number,

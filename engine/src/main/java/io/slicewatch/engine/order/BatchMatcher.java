@@ -119,7 +119,12 @@ public final class BatchMatcher {
       int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
       if (place != OUTSIDE
           && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
-        add(way, event, bytes, flags | place, halves(fieldsAt, RowImage.origin(source, grade, way.slot)));
+        add(
+            way,
+            event,
+            bytes,
+            flags | place,
+            halves(fieldsAt, RowImage.origin(source, grade, way.slot)));
       }
       way = way.next;
     }
@@ -135,7 +140,9 @@ public final class BatchMatcher {
     if (way.own != 0) {
       int offset = offsetOfOwn(way);
       hash = keyHashes[way.own];
-      keys += ((long) offset << Integer.SIZE) + ((length(way.own) - length) << BatchMatches.KEY_LENGTH_SHIFT);
+      keys +=
+          ((long) offset << Integer.SIZE)
+              + ((length(way.own) - length) << BatchMatches.KEY_LENGTH_SHIFT);
       wide |= offset << BatchMatches.KEY_LENGTH_SHIFT;
     }
     allFlags |= flags;

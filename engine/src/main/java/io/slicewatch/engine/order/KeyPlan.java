@@ -61,7 +61,8 @@ final class KeyPlan {
       Route route = entrance.anyRoute();
       RuleFamily family = entrance.family;
       int[] parents = family.parentMasks();
-      boolean hasParents = entrance.isWhole() && parents.length > 0 && (family.wide == 0 || entrance.isWide());
+      boolean hasParents =
+          entrance.isWhole() && parents.length > 0 && (family.wide == 0 || entrance.isWide());
       this.entrance = entrance;
       this.id = entrance.id;
       this.slot = entrance.slot;
@@ -69,8 +70,7 @@ final class KeyPlan {
       this.keys = KeyPlaces.of(route, route.mask());
       this.own =
           entrance.isWhole() && entrance.isWide() ? route.fieldOf(family.ownParameter()) + 1 : 0;
-      this.firstParent =
-          KeyPlaces.of(route, hasParents ? parents[0] : 0);
+      this.firstParent = KeyPlaces.of(route, hasParents ? parents[0] : 0);
       int[] all = keys.all;
       boolean areAdjacent = IntStream.range(0, all.length).allMatch(i -> all[i] == all[0] + i);
       this.start = areAdjacent && all.length > 0 ? all[0] : 0;

@@ -16,7 +16,9 @@ public final class Entrance {
   /** The type's index in the program. */
   public final int type;
 
-  /** {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}. */
+  /**
+   * {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}.
+   */
   public final int mask;
 
   /** From this time on no route starts or stops, and no member is replaced. It is not negative. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Sorts a program's rules into {@linkplain RuleFamily families}, for one engine and one thread.
  *
  * <p>A rule joins the first family that it fits and that one of its opening events also opens, so
- * that such an event writes one row. Rules never change
- * family. Nothing here compiles a line: that waits for the first {@linkplain Moves move}.
+ * that such an event writes one row. Rules never change family. Nothing here compiles a line: that
+ * waits for the first {@linkplain Moves move}.
  */
 public final class Families {
   private static final Entrance[] NO_ENTRANCES = {};
@@ -46,7 +46,8 @@ public final class Families {
     familyByRule = Arrays.copyOf(familyByRule, next.rules().size());
     memberByRule = Arrays.copyOf(memberByRule, next.rules().size());
     next.rules().subList(known, next.rules().size()).stream()
-        .filter(rule -> rule.untilNs() == Long.MAX_VALUE && Obstacles.ofRule(rule.written()) == null)
+        .filter(
+            rule -> rule.untilNs() == Long.MAX_VALUE && Obstacles.ofRule(rule.written()) == null)
         .sorted(Comparator.comparing(rule -> rule.layout().ownParameter() >= 0))
         .forEach(this::admit);
     int knownTypes = entrancesByType.length;

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each rule is a <em>member</em>, with a bit in masks. Each event that a member names has a
  * <em>slot</em>, which a row stores in place of each member's own number for that trigger.
  *
- * <p>A family with one key may have <em>wide</em> members: rules with more keys, the same for all of
- * them, that are {@linkplain Layout#ownParameter placed by} that one. Rows are found by the family's
- * key, so a row has room for one binding of the wide members.
+ * <p>A family with one key may have <em>wide</em> members: rules with more keys, the same for all
+ * of them, that are {@linkplain Layout#ownParameter placed by} that one. Rows are found by the
+ * family's key, so a row has room for one binding of the wide members.
  */
 public final class RuleFamily {
   public static final int MOST_MEMBERS = Long.SIZE;
@@ -81,8 +81,8 @@ public final class RuleFamily {
   }
 
   /**
-   * The masks of the events that lack a key, in the parameters of the wide members if there are any.
-   * They change only when the first of those joins. The caller must not change the array.
+   * The masks of the events that lack a key, in the parameters of the wide members if there are
+   * any. They change only when the first of those joins. The caller must not change the array.
    */
   public int[] parentMasks() {
     return parentMasks;
@@ -132,13 +132,16 @@ public final class RuleFamily {
   private static boolean agree(List<FamilyEvent> known, List<FamilyEvent> added) {
     return added.stream()
         .allMatch(each ->
-            known.contains(each) || known.stream().noneMatch(old -> old.event().equals(each.event())));
+            known.contains(each)
+                || known.stream().noneMatch(old -> old.event().equals(each.event())));
   }
 
   /** Returns a rule's events by trigger, as they bind the family's keys. */
   private List<FamilyEvent> events(RuleVersion rule) {
     int own = rule.fullMask() == fullMask ? -1 : rule.layout().ownParameter();
-    return FamilyEvent.of(rule).stream().map(each -> own < 0 ? each : each.narrowedTo(own)).toList();
+    return FamilyEvent.of(rule).stream()
+        .map(each -> own < 0 ? each : each.narrowedTo(own))
+        .toList();
   }
 
   /** Adds a rule that fits, and returns which member it is. */

@@ -256,7 +256,8 @@ final class FamilyTerms {
       if (member.raced != null || member.doubted != null) {
         member.markKept(member.fullMask, hashes, count, marks);
         for (int i = 0; i < member.parentMasks.length; i++) {
-          member.markKept(member.parentMasks[i], window.parentHashes(heads, count, i), count, marks);
+          member.markKept(
+              member.parentMasks[i], window.parentHashes(heads, count, i), count, marks);
         }
       }
     }
@@ -296,7 +297,8 @@ final class FamilyTerms {
     mayOpen = rings.hasRoom();
     for (long rest = recentParents < 1 ? 0 : active; rest != 0; rest &= rest - 1) {
       int pages = 1 + rings.pageCount(rule(Long.numberOfTrailingZeros(rest)));
-      mayOpen &= recentParents * (pages + PAGES_PER_SEARCH) <= PAGES_PER_STEP * recentMatches + FREE_PAGES;
+      mayOpen &=
+          recentParents * (pages + PAGES_PER_SEARCH) <= PAGES_PER_STEP * recentMatches + FREE_PAGES;
     }
   }
 

@@ -7,8 +7,8 @@ import io.slicewatch.engine.order.TimeSort;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingStore;
-import io.slicewatch.engine.rings.WideKeys;
 import io.slicewatch.engine.rings.RowRun;
+import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
 
 /**
@@ -194,7 +194,8 @@ final class MatchWindow {
   void touchDetails(int from, int to) {
     for (int i = batchByMatch[from]; i <= batchByMatch[to]; i++) {
       int end = i + 1 < batchCount ? starts[i + 1] : size;
-      touched += batches[i].touch(Math.max(from, starts[i]) - bases[i], Math.min(to + 1, end) - bases[i]);
+      touched +=
+          batches[i].touch(Math.max(from, starts[i]) - bases[i], Math.min(to + 1, end) - bases[i]);
     }
   }
 
@@ -342,7 +343,10 @@ final class MatchWindow {
     BatchMatches batch = batch(position);
     int match = match(position);
     into.set(
-        batch.keyBytes(match), batch.wideKeyAt(match), batch.wideKeyLength(match), batch.wideHash(match));
+        batch.keyBytes(match),
+        batch.wideKeyAt(match),
+        batch.wideKeyLength(match),
+        batch.wideHash(match));
     return into;
   }
 
@@ -356,7 +360,12 @@ final class MatchWindow {
       areSame &=
           !pass.entrances[entrances[order[i]]].isWide()
               || Arrays.equals(
-                  keys.bytes, keys.at, keys.at + keys.length, batch.keyBytes(match(order[i])), at, end);
+                  keys.bytes,
+                  keys.at,
+                  keys.at + keys.length,
+                  batch.keyBytes(match(order[i])),
+                  at,
+                  end);
     }
     return areSame;
   }

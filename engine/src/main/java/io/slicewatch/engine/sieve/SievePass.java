@@ -171,8 +171,8 @@ final class SievePass {
         steps.takeAgain(rules, timeNs);
       }
       PassTimes taken = times.endingAt(timeNs);
-          int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
-          advance(rules, taken, due, terms, groups);
+      int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
+      advance(rules, taken, due, terms, groups);
     });
     sieve.undoLog.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
@@ -294,7 +294,11 @@ final class SievePass {
 
   /** Moves the rings' cuts, and counts the matches that the engine has not. */
   private void advance(
-      BitSet rules, PassTimes times, int[] byEntrance, PassTerms terms, Map<IntList, BitSet> groups) {
+      BitSet rules,
+      PassTimes times,
+      int[] byEntrance,
+      PassTerms terms,
+      Map<IntList, BitSet> groups) {
     long[] matches = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
@@ -331,7 +335,8 @@ final class SievePass {
       FamilyTerms family = terms.families[window.entrances[head]];
       int widest = window.widest(head, terms);
       for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
-        family.takeBack(Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
+        family.takeBack(
+            Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
       }
     }
   }

@@ -40,7 +40,15 @@ class EarlyStopsTest {
     Program removed = Program.of(history, given.program.seed());
     history.add(
         new AppliedRules(
-            rest, removedNs + 1, Set.of(), Set.of(), Map.of(0, stopNs), Map.of(), null, true, false));
+            rest,
+            removedNs + 1,
+            Set.of(),
+            Set.of(),
+            Map.of(0, stopNs),
+            Map.of(),
+            null,
+            true,
+            false));
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);

@@ -69,7 +69,9 @@ final class SieveIsInvisibleTest {
       entryEvents = 1 << random.nextInt(6);
       program =
           Program.of(
-              written.history().stream().map(r -> r.placingByOwnKey(random.nextInt(4) > 0)).toList(),
+              written.history().stream()
+                  .map(r -> r.placingByOwnKey(random.nextInt(4) > 0))
+                  .toList(),
               written.seed());
     }
 

@@ -64,7 +64,10 @@ public final class Layout {
     return !readers.isEmpty();
   }
 
-  /** The parameters that give a position's bits, leading one first. The caller must not change the array. */
+  /**
+   * The parameters that give a position's bits, leading one first. The caller must not change the
+   * array.
+   */
   public int[] order() {
     return order;
   }

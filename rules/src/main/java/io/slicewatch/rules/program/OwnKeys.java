@@ -52,7 +52,8 @@ final class OwnKeys {
   private static List<Opening> openings(Rule rule, int parameter) {
     String name = rule.parameters().get(parameter);
     return rule.openingTriggers().stream()
-        .map((Trigger each) -> new Opening(each.event(), each.fieldByParameter().getOrDefault(name, "")))
+        .map((Trigger each) ->
+            new Opening(each.event(), each.fieldByParameter().getOrDefault(name, "")))
         .toList();
   }
 }
