@@ -295,7 +295,8 @@ final class Passes {
     long settledNs = Times.plus(horizonNs, -view.bounds(horizonNs, horizonNs).lateNs());
     long lastNs = view.lookOnNs(horizonNs);
     return view.weight(afterNs, lastNs, crowdSharers) > crowdBytes / 2
-        && ((double) settledNs - (double) cutNs) * LEAST_SETTLED_PARTS < (double) lastNs - (double) afterNs
+        && ((double) settledNs - (double) cutNs) * LEAST_SETTLED_PARTS
+            < (double) lastNs - (double) afterNs
         && view.weight(cutNs, Math.max(cutNs, settledNs), 1)
             < view.weight(afterNs, lastNs, 1) / LEAST_SETTLED_PARTS;
   }
