@@ -27,7 +27,7 @@ final class Chunks {
   static final int GAPS = 3;
   static final int DOUBTS = 4;
   static final int RACES = 5;
-  static final int WINDOWS = 6;
+  static final int WINDOWS = 7;
   static final int RINGS = 6;
 
   static final int VERSION = 6;

@@ -184,15 +184,14 @@ final class RacedTrace {
 
   /** One of the shapes that the judge has short cuts for, which random rules seldom have. */
   private static String commonRule(RandomCase start) {
-    return COMMON_EVENTS + commonRuleAlone(start);
+    return COMMON_EVENTS + commonRuleAlone(start, -1);
   }
 
-  /** The same without {@link #COMMON_EVENTS}. */
-  static String commonRuleAlone(RandomCase start) {
+  /** The same without {@link #COMMON_EVENTS}, given its place among them or -1 for any. */
+  static String commonRuleAlone(RandomCase start, int chosen) {
     long waitMs = start.tickNs * start.random.nextInt(1, 20) / MS + start.random.nextInt(2);
-    return COMMON_RULES
-        .get(start.random.nextInt(COMMON_RULES.size()))
-        .replace("WAIT", waitMs + "ms");
+    int index = chosen < 0 ? start.random.nextInt(COMMON_RULES.size()) : chosen;
+    return COMMON_RULES.get(index).replace("WAIT", waitMs + "ms");
   }
 
   private void stamp(TraceEvent event, long trueNs, int mostErrorNs) {
