@@ -193,8 +193,8 @@ final class RingPage {
   }
 
   /**
-   * Returns the page's share of its ring's sums, given each row's hashes. Only a page that
-   * has expired for one rule and not for another keeps these for long.
+   * Returns the page's share of its ring's sums, given each row's hashes. Only a page that has
+   * expired for one rule and not for another keeps these for long.
    */
   RowSums sums(LongUnaryOperator hashesOfRow) {
     if (sums == null) {

@@ -1,9 +1,9 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
@@ -212,8 +212,8 @@ final class RingPart {
   }
 
   /**
-   * Returns what the live instances add to the rule's digest, given each row's hashes. That
-   * is what all the rows add, less those that have expired.
+   * Returns what the live instances add to the rule's digest, given each row's hashes. That is what
+   * all the rows add, less those that have expired.
    */
   long digest(LongUnaryOperator hashesOfRow) {
     RingPage first = ring.first;
@@ -266,7 +266,8 @@ final class RingPart {
           variablesHash += multipliers[i] * ring.number(row, i);
         }
         correction +=
-            DigestTerms.weight(RowSums.hash(hashesOfRow.applyAsLong(row), isWide), variablesHash) * (factor - assumed);
+            DigestTerms.weight(RowSums.hash(hashesOfRow.applyAsLong(row), isWide), variablesHash)
+                * (factor - assumed);
       }
     }
     return correction;

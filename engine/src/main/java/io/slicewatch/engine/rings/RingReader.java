@@ -1,17 +1,16 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -100,7 +99,9 @@ public final class RingReader {
     offsets = fields <= offsets.length ? offsets : new int[fields];
     route.type().locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
     long hash = 0;
-    for (int rest = isWide ? 1 << family.ownParameter() : family.fullMask(); rest != 0; rest &= rest - 1) {
+    for (int rest = isWide ? 1 << family.ownParameter() : family.fullMask();
+        rest != 0;
+        rest &= rest - 1) {
       int at = offsets[route.fieldOf(Integer.numberOfTrailingZeros(rest))];
       hash = Binding.combine(hash, store.program.hashKey(bytes, at, Keys.length(bytes, at)));
     }
@@ -158,7 +159,8 @@ public final class RingReader {
       digest +=
           part.digest(row -> {
             key.load(part.ring, row);
-            return key.digestHashes(part.ring, store.program, key.rowHash(part.ring, store.program));
+            return key.digestHashes(
+                part.ring, store.program, key.rowHash(part.ring, store.program));
           });
     }
     return digest;

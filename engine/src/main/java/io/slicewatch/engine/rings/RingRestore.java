@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Objects;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Bytes;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +98,11 @@ public final class RingRestore {
     keyMask = in.readCount();
     ownMask = in.readCount();
     parts = in.readAll(this::readPart);
-    widest = parts.stream().map(SavedPart::rule).max(Comparator.comparingInt(RuleVersion::fullMask)).orElseThrow();
+    widest =
+        parts.stream()
+            .map(SavedPart::rule)
+            .max(Comparator.comparingInt(RuleVersion::fullMask))
+            .orElseThrow();
     shape = store == null ? null : ownShape(store);
   }
 

@@ -176,7 +176,8 @@ public final class RingStore {
     int mask = page.ring.keyMask;
     RowKey copy = new RowKey();
     copy.load(page.ring, page.address(RingPages.numberOf((int) place)));
-    return into.set(copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
+    return into.set(
+        copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
   }
 
   /** Does the same with no wide keys. */
@@ -191,7 +192,13 @@ public final class RingStore {
    * @param given the keys for the row's first wide part. A row that has one keeps its own
    */
   public long put(
-      long hash, long place, byte[] key, int at, int length, RowImage row, @Nullable WideKeys given) {
+      long hash,
+      long place,
+      byte[] key,
+      int at,
+      int length,
+      RowImage row,
+      @Nullable WideKeys given) {
     RingPage page = place == NONE ? null : pages.of((int) place);
     WideKeys wide =
         page != null && page.ring.isWide && (given == null || !hasWideKeys(place, given))
@@ -308,8 +315,8 @@ public final class RingStore {
   }
 
   /**
-   * Takes some members' instances out of a row. The live ones become rows of the engine. Any
-   * that have expired go too, whoever's they are. Returns the place of the rest.
+   * Takes some members' instances out of a row. The live ones become rows of the engine. Any that
+   * have expired go too, whoever's they are. Returns the place of the rest.
    */
   public long handOver(long hash, long place, long members) {
     if (place == NONE) {
@@ -464,7 +471,9 @@ public final class RingStore {
     int ownLength = RowKey.length(key, ownAt, family.fullMask());
     int mask = isWide ? family.wideMask() : 0;
     WideKeys wide =
-        isWide ? addedKeys.set(key, at, length, (int) RowKey.hash(program, key, at, mask, mask)) : null;
+        isWide
+            ? addedKeys.set(key, at, length, (int) RowKey.hash(program, key, at, mask, mask))
+            : null;
     // This drops what has expired, and with it any wide keys that are no longer needed.
     long place = handOver(hash, find(hash, family, key, ownAt, ownLength), 0);
     image.shape = family.empty;
@@ -474,7 +483,13 @@ public final class RingStore {
     boolean isAdded =
         (wide == null || hasWideKeys(place, wide))
             && moves.add(
-                image, member, added.state, added.openedState, added.enteredFrom, story, added.variables);
+                image,
+                member,
+                added.state,
+                added.openedState,
+                added.enteredFrom,
+                story,
+                added.variables);
     if (isAdded) {
       put(hash, place, key, ownAt, ownLength, image, wide);
     }

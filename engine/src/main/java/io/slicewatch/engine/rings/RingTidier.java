@@ -1,7 +1,6 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.memory.Memory;
-import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -211,7 +210,8 @@ final class RingTidier {
   private void forEachRow(RingPage page, RowAction action) {
     rowsLeft -= 1 + page.rows;
     for (int next = 0; next < page.count && page.rows > 0; ) {
-      int end = Math.min(page.count, next + Math.clamp(copy.length / page.rowBytes, 1, hashes.length));
+      int end =
+          Math.min(page.count, next + Math.clamp(copy.length / page.rowBytes, 1, hashes.length));
       int count = list(page, next, end);
       store.fetcher.fetchBuckets(hashes, count);
       for (int i = 0; i < count; i++) {
@@ -232,7 +232,8 @@ final class RingTidier {
     }
     for (int i = 0; i < count; i++) {
       int at = (numbers[i] - from) * page.rowBytes + ring.keyAt;
-      hashes[i] = RowKey.hash(store.program, copy, at, ring.keyMask, ring.ownMask) ^ ring.shape.family.salt;
+      hashes[i] =
+          RowKey.hash(store.program, copy, at, ring.keyMask, ring.ownMask) ^ ring.shape.family.salt;
     }
     return count;
   }

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.wire.Keys;
-import io.slicewatch.rules.program.Layout;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.Layout;
+import io.slicewatch.wire.Keys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.rings.EngineRows;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves instances between the engine's rows and the rings. Only rules with one level have rings,

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Collection;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.races.Races;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.rules.program.AppliedRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Varints;
@@ -110,7 +110,8 @@ final class HoldRings implements AutoCloseable {
   private void step(RingStore rings, Entrance entrance) {
     Binding binding = Binding.of(entrance.anyRoute(), block, 0);
     byte[] all = binding.keys();
-    byte[] key = entrance.isWide() ? binding.project(1 << entrance.family.ownParameter()).keys() : all;
+    byte[] key =
+        entrance.isWide() ? binding.project(1 << entrance.family.ownParameter()).keys() : all;
     long hash = rings.rowHash(entrance.anyRoute().rule().index(), all, 0);
     long place = rings.find(hash, entrance.family, key, 0, key.length);
     row.shape = entrance.family.empty;

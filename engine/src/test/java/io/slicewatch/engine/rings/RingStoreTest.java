@@ -167,7 +167,8 @@ class RingStoreTest {
       }
       assertThat(calls).isGreaterThan(10);
       assertThat(family.wide).isEqualTo(beside.isEmpty() ? 0 : member);
-      assertThat(holds.rings().reader().count()).isEqualTo(beside.isEmpty() ? 20_000 : 50_000 + calls - 1);
+      assertThat(holds.rings().reader().count())
+          .isEqualTo(beside.isEmpty() ? 20_000 : 50_000 + calls - 1);
       List<Binding> children = new ArrayList<>();
       holds.engine.forEachContaining(
           0, new Binding(1, parent), each -> children.add(each.binding()));

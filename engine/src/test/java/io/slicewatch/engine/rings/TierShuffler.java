@@ -61,7 +61,8 @@ public final class TierShuffler {
     byte[] keys = binding.keys();
     if (binding.mask() == engine.program().rule(rule).fullMask()) {
       long hash = rings.rowHash(rule, keys, 0);
-      byte[] own = (family.wide & member) == 0 ? keys : binding.project(1 << family.ownParameter()).keys();
+      byte[] own =
+          (family.wide & member) == 0 ? keys : binding.project(1 << family.ownParameter()).keys();
       rings.handOver(hash, rings.find(hash, family, own, 0, own.length), member);
     } else {
       while (!rings.handOverChildren(

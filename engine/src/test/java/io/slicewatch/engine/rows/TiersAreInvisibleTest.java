@@ -104,7 +104,8 @@ class TiersAreInvisibleTest {
     AppliedRules second = new AppliedRules(edited, editNs, Set.of()).placingByOwnKey(byOwnKey);
     Program before = Program.of(List.of(first), seed);
     Program after = Program.of(List.of(first, second), seed);
-    WIDE.addAndGet((int) before.rules().stream().filter(rule -> rule.layout().ownParameter() >= 0).count());
+    WIDE.addAndGet(
+        (int) before.rules().stream().filter(rule -> rule.layout().ownParameter() >= 0).count());
     run(before, seed % 3 == 0 ? after : before, editNs, trace);
   }
 
