@@ -98,10 +98,11 @@ final class ChildSearch {
     for (int number = 0; !page.isDropped && number < page.count; number++) {
       long row = page.address(number);
       if (key.isChild(ring, row, parent) && ring.liveMembers(row, members) != 0) {
-        store.handOver(page, number, members);
+        store.leaving.add(page, number, members);
         work++;
       }
     }
+    store.leaving.flush();
     return work;
   }
 }

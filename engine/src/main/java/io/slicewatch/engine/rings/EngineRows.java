@@ -9,6 +9,9 @@ public interface EngineRows {
 
   boolean has(int rule, byte[] key, int at);
 
+  /** Brings into the cache what it takes to add rows with the first so many of some hashes. */
+  void fetch(int rule, int[] hashes, int count);
+
   /** Gives a row to an instance whose binding has none. */
   void add(RingInstance instance);
 

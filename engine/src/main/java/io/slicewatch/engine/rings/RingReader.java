@@ -26,6 +26,9 @@ public final class RingReader {
     void add(int state, long openedNs, int instances);
   }
 
+  /** How many of a ring's rows are read for their ages, at most. */
+  private static final int AGES_READ = 256;
+
   private final RingStore store;
   private final RingInstance instance = new RingInstance();
   private final RowKey key = new RowKey();
@@ -184,11 +187,17 @@ public final class RingReader {
   /** Counts a rule's instances exactly, in groups whose age is that of one row. */
   public void count(int rule, Counter counter) {
     for (RingPart part : store.partsOf(rule)) {
+      long openedNs = 0;
+      long rowsToSkip = 0;
       for (RingPage page = part.firstPage(); page != null; page = page.next) {
         int count = part.count(page);
         if (count > 0) {
-          long middle = page.address(page.count / 2);
-          counter.add(part.part.state(), part.ring.timeNs(middle, part.part.opened()), count);
+          if (rowsToSkip <= 0) {
+            openedNs = part.ring.timeNs(page.address(page.count / 2), part.part.opened());
+            rowsToSkip = part.ring.rows / AGES_READ;
+          }
+          rowsToSkip -= count;
+          counter.add(part.part.state(), openedNs, count);
         }
       }
     }
@@ -215,11 +224,11 @@ public final class RingReader {
     }
   }
 
-  /** Returns the first position of the row that follows so many others that have not ended. */
+  /** Returns the first position of a row that follows about so many others that have not ended. */
   private long position(RingPart part, RingPage page, int others) {
-    int number = 0;
-    for (int left = others; RowRing.hasEnded(page.address(number)) || left-- > 0; ) {
-      number++;
+    int number = (int) ((long) others * page.count / page.rows);
+    while (RowRing.hasEnded(page.address(number))) {
+      number = (number + 1) % page.count;
     }
     RowRing ring = part.ring;
     key.load(ring, page.address(number));

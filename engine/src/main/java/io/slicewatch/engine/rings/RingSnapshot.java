@@ -47,7 +47,10 @@ public final class RingSnapshot implements AutoCloseable {
   private final Sources sources;
   private final @Nullable PositionRange filter;
   private final Deque<RingPage.Claim> claims = new ArrayDeque<>();
-  private final BitSet named = new BitSet();
+
+  /** By source. Every source of a claimed row is known when the snapshot starts. */
+  private final boolean[] isNamed;
+
   private final RowKey key = new RowKey();
   private long[] rows = {};
   private long[] values = {};
@@ -58,6 +61,7 @@ public final class RingSnapshot implements AutoCloseable {
     this.store = store;
     this.sources = store.engine.sources();
     this.filter = filter;
+    this.isNamed = new boolean[sources.size()];
     // A claimed row cannot change in place, and a claimed page cannot go.
     Comparator<RowRing> busiestFirst = Comparator.comparingLong(RingSnapshot::longestTimerNs);
     for (RowRing ring : store.rings.stream().sorted(busiestFirst).toList()) {
@@ -177,8 +181,8 @@ public final class RingSnapshot implements AutoCloseable {
   private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
     for (int i = 0; i < count; i++) {
       int source = RowImage.source(ring.origin(rows[i], stamp));
-      if (!named.get(source) && source != RingInstance.TIMER) {
-        named.set(source);
+      if (source != RingInstance.TIMER && !isNamed[source]) {
+        isNamed[source] = true;
         out.writeByte(SOURCE);
         out.writeVarint(source);
         out.writeBytes(sources.nameUtf8(source));
@@ -210,7 +214,7 @@ public final class RingSnapshot implements AutoCloseable {
     byte[] bytes = out.array();
     for (int i = 0; i < count; i++) {
       Memory.read(rows[i] + ring.keyAt, bytes, at, ring.keyBytes);
-      at += RowKey.length(bytes, at, ring.keyMask);
+      at += ring.keysLength(rows[i], ring.keyMask);
     }
     out.truncate(at);
   }

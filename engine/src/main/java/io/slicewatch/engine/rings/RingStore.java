@@ -48,6 +48,7 @@ public final class RingStore {
   final RingPages pages;
   final HashIndex index;
   final RingFetcher fetcher;
+  final HandOverQueue leaving = new HandOverQueue(this);
   final List<RowRing> rings = new ArrayList<>();
   Program program;
 
@@ -350,13 +351,6 @@ public final class RingStore {
     return put(hash, place, keys, at, RowKey.length(keys, at, ring.ownMask), image, wide);
   }
 
-  /** Does the same for a row that was not found by its hash. */
-  void handOver(RingPage page, int number, long members) {
-    rowKey.load(page.ring, page.address(number));
-    long place = Integer.toUnsignedLong(RingPages.ref(page, number));
-    handOver(rowKey.rowHash(page.ring, program), place, members);
-  }
-
   /**
    * Hands over some members' instances that have a parent's keys.
    *
@@ -377,12 +371,14 @@ public final class RingStore {
       int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
-      if (part.ring.rows > 0
-          && part.hasTimer()
-          && states.test(part.part.state())
-          && !part.forEachDue(
-              afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit))) {
-        return false;
+      if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
+        boolean isDone =
+            part.forEachDue(
+                afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit));
+        leaving.flush();
+        if (!isDone) {
+          return false;
+        }
       }
     }
     return true;
@@ -392,7 +388,7 @@ public final class RingStore {
     if (rowsLeft-- <= 0) {
       return false;
     }
-    handOver(page, number, members);
+    leaving.add(page, number, members);
     return true;
   }
 

@@ -196,15 +196,16 @@ final class RingTidier {
 
   /** Only the engine's rows can go to disk. */
   private void evict(RingPage page) {
-    rowsLeft -= (long) (HAND_OVER_COST - 1) * page.rows;
+    rowsLeft -= 1 + (long) HAND_OVER_COST * page.rows;
     store.engineRows.addIdle(() -> {
-      forEachRow(page, (number, hash) -> handOver(page, number, hash));
+      for (int number = 0; number < page.count; number++) {
+        if (!RowRing.hasEnded(page.address(number))) {
+          store.leaving.add(page, number, -1L);
+        }
+      }
+      store.leaving.flush();
       store.pages.drop(page);
     });
-  }
-
-  private void handOver(RingPage page, int number, long hash) {
-    store.handOver(hash, Integer.toUnsignedLong(RingPages.ref(page, number)), -1L);
   }
 
   private void forEachRow(RingPage page, RowAction action) {

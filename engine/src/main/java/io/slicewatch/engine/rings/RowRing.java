@@ -225,7 +225,7 @@ final class RowRing {
 
   /** Whether a row is a family's, for its own keys. */
   boolean hasKey(long row, RuleFamily family, byte[] key, int at, int length) {
-    return familyId == family.id && matches(row, isWide ? ownKeyOffset(row) : 0, key, at, length);
+    return familyId == family.id && matches(row, isWide ? keysLength(row, ownMask - 1) : 0, key, at, length);
   }
 
   /** Whether a row stores just these keys. */
@@ -237,9 +237,10 @@ final class RowRing {
     return offset + length <= keyBytes && Memory.matches(row + keyAt + offset, keys, at, length);
   }
 
-  private int ownKeyOffset(long row) {
+  /** Returns the length of the first of a row's keys: one for each bit of a mask. */
+  int keysLength(long row, int mask) {
     int offset = 0;
-    for (int before = ownMask - 1; before != 0; before >>>= 1) {
+    for (int rest = mask; rest != 0; rest &= rest - 1) {
       long key = row + keyAt + offset;
       offset += Keys.length(Memory.getByte(key), Memory.getByte(key + 1));
     }

@@ -54,6 +54,15 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
+  public void fetch(int rule, int[] hashes, int count) {
+    RuleRun run = engine.runIfStarted(rule);
+    for (int i = 0; run != null && i < count; i++) {
+      store.prefetch.add(run.tables[0].index, hashes[i], Prefetch.NO_ROW);
+    }
+    store.prefetch.fetchLookups();
+  }
+
+  @Override
   public void add(RingInstance instance) {
     Table table = engine.run(instance.rule).tables[0];
     if (table.movedKin != null) {
