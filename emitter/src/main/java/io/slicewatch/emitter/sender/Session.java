@@ -4,6 +4,7 @@ import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Visits;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DataFrame.Asks;
 import io.slicewatch.wire.DropReason;
@@ -304,7 +305,7 @@ public final class Session extends Party {
    */
   private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
     long nowNs = sender.nowNs();
-    if (tick && !owesFrame && needsReading(nowNs)) {
+    if (tick && !owesFrame && needsReading(lane, nowNs)) {
       owesFrame = true;
       awaitReading(isAwaited() ? nowNs : nowNs - RECENT_READING_NS);
       return;
@@ -315,10 +316,10 @@ public final class Session extends Party {
     }
   }
 
-  private boolean needsReading(long nowNs) {
+  private boolean needsReading(LaneConnection lane, long nowNs) {
     ClusterTime time = sender.clusterTime();
     return outbox.needsReadings()
-        && ((outbox.hasUnsent() && budgetBytes() > 0)
+        && ((outbox.hasUnsent() && budgetBytes() > 0 && !outbox.isOutOfCredit(lane.creditNs()))
             ? isAwaited() || !time.history().confirms(nowNs - RECENT_READING_NS)
             : ring != null && !time.isFreshAt(nowNs));
   }
@@ -517,6 +518,9 @@ public final class Session extends Party {
   private void onAck(Reply.Ack ack) {
     boolean wasWaiting = isHalfUnacknowledged();
     acknowledge(ack.nextSequence(), ack.refusedCount());
+    if (ack.clock().equals(ClockReading.NONE)) {
+      ackRequests.cameUnasked();
+    }
     if (isAwaited() || wasWaiting) {
       moveOn(false);
     }

@@ -92,6 +92,15 @@ public final class BatchMatches {
     return low;
   }
 
+  /** Brings the details of some matches into the cache, and returns a sum of no use. */
+  public int touch(int from, int to) {
+    long sum = 0;
+    for (int word = from * WORDS; word < to * WORDS; word += Long.BYTES) {
+      sum += details[word];
+    }
+    return (int) sum;
+  }
+
   /** The widest early bound in the batch. */
   public int mostEarlyNs() {
     return batch.mostEarlyNs;
@@ -139,7 +148,11 @@ public final class BatchMatches {
     return (int) (details[match * WORDS + EVENT] >>> Integer.SIZE);
   }
 
-  /** Returns the engine's hash of a whole match's wide keys in one of {@link RuleFamily#parentMasks}. It means nothing if the family has wide members and the entrance reaches none. */
+  /**
+   * Returns the engine's hash of a whole match's wide keys in one of {@link
+   * RuleFamily#parentMasks}. It means nothing if the family has wide members and the entrance
+   * reaches none.
+   */
   public int parentHash(int match, int parent) {
     return parent == 0 ? (int) details[match * WORDS + EVENT] : hashOfLaterParent(match, parent);
   }
@@ -166,8 +179,8 @@ public final class BatchMatches {
 
   /**
    * The engine's hash of a match's <em>wide keys</em>. They are those that its {@linkplain
-   * RuleFamily#wide wide} members bind, or its keys if it reaches none. They lie in {@link #keyBytes},
-   * around its keys.
+   * RuleFamily#wide wide} members bind, or its keys if it reaches none. They lie in {@link
+   * #keyBytes}, around its keys.
    */
   public int wideHash(int match) {
     return (int) (details[match * WORDS + WIDE] >>> Integer.SIZE);

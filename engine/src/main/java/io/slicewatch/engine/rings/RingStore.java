@@ -231,6 +231,7 @@ public final class RingStore {
 
   void end(RingPage page, int number, long hashes) {
     page.end(number, hashes);
+    page.usedAt = pages.serials();
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -242,6 +243,7 @@ public final class RingStore {
   }
 
   void overwrite(RingPage page, long row, long[] words, long hashes) {
+    page.usedAt = pages.serials();
     page.removeTerms(row, hashes);
     pages.write(page, row, words);
     page.addTerms(row, words, hashes);
@@ -426,9 +428,9 @@ public final class RingStore {
     return engineRows.hasAny(rule);
   }
 
-  /** Returns false if the engine has no row whose keys have a hash, the low half of a row's. */
-  public boolean engineMayHaveRow(int rule, int hash) {
-    return engineRows.mayHave(rule, hash);
+  /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
+  public void markEngineRows(int rule, int[] hashes, int count, boolean[] marks) {
+    fetcher.mark(engineRows.index(rule), hashes, count, marks);
   }
 
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
@@ -526,7 +528,7 @@ public final class RingStore {
 
   /**
    * Gives memory back, with work in proportion to the rows that have been added since last time. If
-   * memory is full, it hands over the oldest rows.
+   * memory is full, it hands over the rows that have been idle longest.
    */
   public void tidy() {
     foundRef = 0;

@@ -87,7 +87,7 @@ final class RingTidier {
       visit(page);
     }
     rowsLeft = LEAST_ROWS + 2 * HAND_OVER_COST * added;
-    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = oldestPage()) != null; ) {
+    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null; ) {
       evict(page);
     }
     for (RingPage page; (page = emptied.poll()) != null; ) {
@@ -173,16 +173,17 @@ final class RingTidier {
     return store.engine.spillSpace().budget().isFull() || store.pages.isCrowded();
   }
 
-  /** A rule that is interrupted has events to come that its rows here have already had. */
-  private @Nullable RingPage oldestPage() {
-    RingPage oldest = null;
+  /**
+   * Picks one of the rings' first pages. A rule that is interrupted has events to come that its rows here have already had. */
+  private @Nullable RingPage idlestPage() {
+    RingPage idlest = null;
     for (RowRing ring : store.rings) {
       RingPage page = ring.first;
-      if (page != null && (oldest == null || page.serial < oldest.serial) && !isInterrupted(ring)) {
-        oldest = page;
+      if (page != null && (idlest == null || page.usedAt < idlest.usedAt) && !isInterrupted(ring)) {
+        idlest = page;
       }
     }
-    return oldest;
+    return idlest;
   }
 
   private boolean isInterrupted(RowRing ring) {

@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class LoneKeys {
   /** The events of this many keys stay in the cache while they are parted by entrance. */
-  private static final int LEAST_PARTED = 4096;
+  private static final int LEAST_PARTED = 2048;
 
   /** With many entrances, long runs matter more than that. */
   private static final int PARTED_PER_KIND = 64;
@@ -28,7 +28,6 @@ final class LoneKeys {
   private final PassTerms pass;
   private final PassTimes times;
   private final KeySteps steps;
-  private final boolean mayOpen;
   private final RowRun run;
   private final RowImage row = new RowImage();
   private final RowImage before = new RowImage();
@@ -49,7 +48,6 @@ final class LoneKeys {
     this.pass = pass;
     this.times = times;
     this.steps = steps;
-    this.mayOpen = rings.hasRoom();
     this.run = new RowRun(rings);
   }
 
@@ -60,6 +58,7 @@ final class LoneKeys {
     int[] kinds = new int[parted.length];
     for (int from = 0; from < window.aloneCount; from += most) {
       int count = Math.min(most, window.aloneCount - from);
+      window.touchDetails(window.heads[from], window.heads[from + count - 1]);
       Arrays.fill(starts, 0);
       for (int i = 0; i < count; i++) {
         int head = window.heads[from + i];
@@ -85,17 +84,19 @@ final class LoneKeys {
     long members = pass.applying[entrance];
     System.arraycopy(parted, from, heads, 0, count);
     gather(count);
-    terms.markBusyParents(window, heads, count, isLeft);
+    if ((members & terms.children) != 0) {
+      terms.markBusyParents(window, heads, count, isLeft);
+    }
     boolean needsRows = areDue || terms.hasDue;
     if (needsRows) {
       gatherKeys(count);
-      run.find(terms.family, count);
+      find(terms, areDue && (members & terms.family.wide) != 0, count);
     }
-    long lacking = needsRows ? 0 : members;
+    long lacking = areDue ? 0 : needsRows ? members & terms.family.wide : members;
     for (int i = 0; needsRows && i < count; i++) {
       lacking |= members & ~run.members(i);
     }
-    terms.markHeld(lacking, window, heads, run.hashes, count, isLeft);
+    terms.markHeld(lacking, window, heads, count, isLeft);
     if (areDue) {
       step(pass.entrances[entrance], terms, members, count);
     } else if (terms.hasDue) {
@@ -134,6 +135,21 @@ final class LoneKeys {
     window.touched += sum;
   }
 
+  private void find(FamilyTerms terms, boolean areWide, int count) {
+    for (int i = 0; areWide && i < count; i++) {
+      BatchMatches batch = window.batch(heads[i]);
+      int match = window.match(heads[i]);
+      run.wideKeys[i] = run.keys[i];
+      run.wideKeysAt[i] = batch.wideKeyAt(match);
+      run.wideKeyLengths[i] = batch.wideKeyLength(match);
+      run.wideHashes[i] = batch.wideHash(match);
+    }
+    run.find(terms.family, count, areWide);
+    for (int i = 0; areWide && i < count; i++) {
+      isLeft[i] |= !run.hasWideKeys(i);
+    }
+  }
+
   private void checkDeadlines(int count) {
     for (int i = 0; i < count; i++) {
       if (run.members(i) != 0) {
@@ -168,7 +184,7 @@ final class LoneKeys {
         || row.firstDeadlineNs() <= byNs) {
       return false;
     } else if (row.shape != shape) {
-      if (place == RingStore.NONE && !mayOpen) {
+      if (place == RingStore.NONE && !terms.mayOpen) {
         return false;
       }
       undoLog.addEnded(heads[i], place);

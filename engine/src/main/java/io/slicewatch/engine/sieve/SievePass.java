@@ -6,7 +6,6 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -145,6 +144,8 @@ final class SievePass {
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
     families.forEach(FamilyTerms::readCuts);
+    int[] counts = window.countDue(times, terms.entrances.length);
+    weighParents(terms, counts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
     new LoneKeys(sieve, terms, times, steps).takeAll();
     new KeyScan(rings, window, steps).run();
@@ -163,13 +164,15 @@ final class SievePass {
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
     if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window);
+      sieve.undoLog.undo(rings, window, terms);
     }
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
         steps.takeAgain(rules, timeNs);
       }
-      advance(rules, times.endingAt(timeNs), terms, groups);
+      PassTimes taken = times.endingAt(timeNs);
+      int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
+      advance(rules, taken, due, terms, groups);
     });
     sieve.undoLog.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
@@ -212,7 +215,7 @@ final class SievePass {
       byte[] key = window.batch(position).keyBytes(window.match(position));
       int at = window.batch(position).keyAt(window.match(position));
       int length = window.batch(position).keyLength(window.match(position));
-      if (members != 0
+      if (family.holdsAny(members)
           && window.timesNs[position] > extent.cutNs()
           && done.add(new Parent(entrance, window.batch(position).binding(window.match(position))))
           && !rings.handOverChildren(
@@ -220,6 +223,15 @@ final class SievePass {
         sitOut(family, members);
       }
     }
+  }
+
+  private void weighParents(PassTerms terms, int[] byEntrance) {
+    int[] matches = new int[rings.families().familyCount()];
+    int[] parents = new int[matches.length];
+    for (int id = 0; id < byEntrance.length; id++) {
+      (terms.isParent[id] ? parents : matches)[terms.entrances[id].family.id] += byEntrance[id];
+    }
+    families.forEach(each -> each.weighParents(matches[each.family.id], parents[each.family.id]));
   }
 
   private void sitOut(FamilyTerms terms, long members) {
@@ -282,8 +294,11 @@ final class SievePass {
 
   /** Moves the rings' cuts, and counts the matches that the engine has not. */
   private void advance(
-      BitSet rules, PassTimes times, PassTerms terms, Map<IntList, BitSet> groups) {
-    int[] byEntrance = window.countDue(times, terms.entrances.length);
+      BitSet rules,
+      PassTimes times,
+      int[] byEntrance,
+      PassTerms terms,
+      Map<IntList, BitSet> groups) {
     long[] matches = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
@@ -318,18 +333,10 @@ final class SievePass {
     for (int i = 0; i < steps.returning.size(); i++) {
       int head = steps.returning.get(i);
       FamilyTerms family = terms.families[window.entrances[head]];
-      BatchMatches batch = window.batch(head);
-      int match = window.match(head);
+      int widest = window.widest(head, terms);
       for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
-        int member = Long.numberOfTrailingZeros(rest);
-        if (!engine.isInterrupted(family.rule(member)) && !family.keeps(member, batch, match)) {
-          rings.takeBack(
-              family.rule(member),
-              window.hashes[head],
-              batch.keyBytes(match),
-              batch.keyAt(match),
-              batch.keyLength(match));
-        }
+        family.takeBack(
+            Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
       }
     }
   }

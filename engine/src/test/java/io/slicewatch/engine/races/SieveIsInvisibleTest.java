@@ -38,7 +38,8 @@ final class SieveIsInvisibleTest {
   private static final int RULES = 4;
 
   static IntStream seeds() {
-    return RandomCase.seeds(50);
+    // Seed 240 has an event just after its key's mark has expired.
+    return IntStream.concat(RandomCase.seeds(50), IntStream.of(240));
   }
 
   private static final class Trial {
@@ -47,9 +48,13 @@ final class SieveIsInvisibleTest {
     final Program program;
     final int entryEvents;
 
+    /** Whether each key {@code b} goes with one key {@code a}, as a hold does with its account. */
+    private final boolean hasOneParent;
+
     Trial(int seed) {
       SplittableRandom random = new SplittableRandom(~seed);
       trace = new RacedTrace(seed, EVENTS, start -> rules(start, seed % 3 != 0));
+      hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
       for (int i = 0; i < trace.stamped.size(); i++) {
@@ -60,14 +65,25 @@ final class SieveIsInvisibleTest {
       if (random.nextInt(6) == 0) {
         damaged.withMovedEvents(seed);
       }
-      program = random.nextInt(4) == 0 ? edited(random) : trace.given.program;
+      Program written = random.nextInt(4) == 0 ? edited(random) : trace.given.program;
       entryEvents = 1 << random.nextInt(6);
+      program =
+          Program.of(
+              written.history().stream()
+                  .map(r -> r.placingByOwnKey(random.nextInt(4) > 0))
+                  .toList(),
+              written.seed());
     }
 
     private static String rules(RandomCase start, boolean areCommon) {
       StringBuilder text = new StringBuilder(RacedTrace.COMMON_EVENTS);
       for (int i = 0; areCommon && i < RULES; i++) {
-        text.append(RacedTrace.commonRuleAlone(start).replace("rule ", "\nrule r" + i + "_"));
+        text.append(RacedTrace.commonRuleAlone(start, -1).replace("rule ", "\nrule r" + i + "_"));
+      }
+      if (areCommon && start.random.nextBoolean()) {
+        // These two can share a row, if the second is placed by its own key.
+        text.append("\n").append(RacedTrace.commonRuleAlone(start, 0)).append("\n");
+        text.append(RacedTrace.commonRuleAlone(start, 2));
       }
       return areCommon ? text.toString() : start.writer.file(RULES);
     }
@@ -79,6 +95,9 @@ final class SieveIsInvisibleTest {
         if (field.type() == FieldType.KEY) {
           fields.put(field.name(), fields.get(field.name()) + suffix);
         }
+      }
+      if (hasOneParent && fields.containsKey("a") && fields.containsKey("b")) {
+        fields.put("b", fields.get("b") + "/" + fields.get("a"));
       }
       return new Stamped(
           TraceEvent.of(event.type(), event.source(), event.timeNs(), fields),
