@@ -141,12 +141,18 @@ public final class Buckets {
     Memory.putLong(home, Memory.getLong(home) & ~overflowBit(-1, hash));
   }
 
-  /** Lists the {@link #pair}s of a block, and returns how many there are. */
+  /**
+   * Lists the {@link #pair}s of a block, and returns how many there are. It has no branch that
+   * cannot be predicted, and neighbours in the list have different homes, so that adding one need
+   * not wait for the one before.
+   */
   static int list(long block, long[] pairs) {
     int count = 0;
-    for (long bucket = block; bucket < block + Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
-      for (long bits = ~empty(Memory.getLong(bucket)) & ~TAGS; bits != 0; bits &= bits - 1) {
-        pairs[count++] = pairIn(slot(bucket, bits));
+    for (int slot = 0; slot < Long.BYTES; slot++) {
+      for (int bucket = 0; bucket < Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
+        long pair = pairIn(block + bucket + slot);
+        pairs[count] = pair;
+        count += (((int) (pair >>> 32) & TAG) + TAG) >>> 7;
       }
     }
     return count;
@@ -201,14 +207,22 @@ public final class Buckets {
     return homeless;
   }
 
+  /** The lowest bit of the home's number is the bucket's, less what displacing did to that. */
   private static long pairIn(long slot) {
-    int hash = topOfHash(slot) | (Memory.getByte(slot) & TAG);
-    long home = isDisplaced(slot, hash) ? other(slot, hash) : slot;
-    return pair(hash | (int) (home & BUCKET_BYTES) << 1, value(slot));
+    long entry = Memory.getLong(entryWord(slot));
+    int hash = ((int) (entry >>> 32) & ~0xFF) | (Memory.getByte(slot) & TAG);
+    long ifDisplaced = -distanceFromHome(slot, hash) >> 63;
+    long home = slot ^ ((other(slot, hash) ^ slot) & ifDisplaced);
+    return pair(hash | (int) (home & BUCKET_BYTES) << 1, (int) (entry >>> 8));
+  }
+
+  /** It leaves out the lowest bit, which an entry does not have. */
+  private static long distanceFromHome(long slot, int hash) {
+    return (slot ^ (hash >>> 1)) & (BUCKET_IN_BLOCK - BUCKET_BYTES);
   }
 
   private static boolean isDisplaced(long slot, int hash) {
-    return ((slot ^ (hash >>> 1)) & (BUCKET_IN_BLOCK - BUCKET_BYTES)) != 0;
+    return distanceFromHome(slot, hash) != 0;
   }
 
   private static int topOfHash(long slot) {

@@ -44,7 +44,8 @@ final class HandOverQueue {
     store.fetcher.fetchBuckets(hashes, count);
     Arrays.stream(store.pages.of(refs[0]).ring.parts)
         .filter(part -> (part.bit & members) != 0)
-        .forEach(part -> store.engineRows.fetch(part.rule, part.isWide ? wideHashes : ownHashes, count));
+        .forEach(
+            part -> store.engineRows.fetch(part.rule, part.isWide ? wideHashes : ownHashes, count));
     for (int i = 0; i < count; i++) {
       store.handOver(hashes[i], Integer.toUnsignedLong(refs[i]), members);
     }

@@ -11,7 +11,6 @@ import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.Layout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

@@ -174,7 +174,9 @@ final class RingTidier {
   }
 
   /**
-   * Picks one of the rings' first pages. A rule that is interrupted has events to come that its rows here have already had. */
+   * Picks one of the rings' first pages. A rule that is interrupted has events to come that its
+   * rows here have already had.
+   */
   private @Nullable RingPage idlestPage() {
     RingPage idlest = null;
     for (RowRing ring : store.rings) {

@@ -225,7 +225,8 @@ final class RowRing {
 
   /** Whether a row is a family's, for its own keys. */
   boolean hasKey(long row, RuleFamily family, byte[] key, int at, int length) {
-    return familyId == family.id && matches(row, isWide ? keysLength(row, ownMask - 1) : 0, key, at, length);
+    return familyId == family.id
+        && matches(row, isWide ? keysLength(row, ownMask - 1) : 0, key, at, length);
   }
 
   /** Whether a row stores just these keys. */

@@ -1,9 +1,6 @@
 package io.slicewatch.engine.rows;
 
-<<<<<<< HEAD
-=======
 import io.slicewatch.engine.memory.HashIndex;
->>>>>>> work
 import io.slicewatch.engine.rings.EngineRows;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.rules.program.Line;

@@ -178,7 +178,8 @@ class RingStoreTest {
 
   @Test
   void idleRowsThatDoNotFitGoToDiskAndNoneIsLost() {
-    String endless = SETTLED.replace("30s", "300d") + OTHERS.substring(OTHERS.indexOf("rule total"));
+    String endless =
+        SETTLED.replace("30s", "300d") + OTHERS.substring(OTHERS.indexOf("rule total"));
     Consumer<HoldRings> play =
         holds -> {
           for (int hold = 0; hold < 600_000; hold++) {
