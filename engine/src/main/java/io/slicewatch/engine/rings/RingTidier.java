@@ -87,7 +87,7 @@ final class RingTidier {
       visit(page);
     }
     rowsLeft = LEAST_ROWS + 2 * HAND_OVER_COST * added;
-    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = oldestPage()) != null; ) {
+    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null; ) {
       evict(page);
     }
     for (RingPage page; (page = emptied.poll()) != null; ) {
@@ -173,16 +173,19 @@ final class RingTidier {
     return store.engine.spillSpace().budget().isFull() || store.pages.isCrowded();
   }
 
-  /** A rule that is interrupted has events to come that its rows here have already had. */
-  private @Nullable RingPage oldestPage() {
-    RingPage oldest = null;
+  /**
+   * Picks one of the rings' first pages. A rule that is interrupted has events to come that its
+   * rows here have already had.
+   */
+  private @Nullable RingPage idlestPage() {
+    RingPage idlest = null;
     for (RowRing ring : store.rings) {
       RingPage page = ring.first;
-      if (page != null && (oldest == null || page.serial < oldest.serial) && !isInterrupted(ring)) {
-        oldest = page;
+      if (page != null && (idlest == null || page.usedAt < idlest.usedAt) && !isInterrupted(ring)) {
+        idlest = page;
       }
     }
-    return oldest;
+    return idlest;
   }
 
   private boolean isInterrupted(RowRing ring) {
@@ -196,15 +199,16 @@ final class RingTidier {
 
   /** Only the engine's rows can go to disk. */
   private void evict(RingPage page) {
-    rowsLeft -= (long) (HAND_OVER_COST - 1) * page.rows;
+    rowsLeft -= 1 + (long) HAND_OVER_COST * page.rows;
     store.engineRows.addIdle(() -> {
-      forEachRow(page, (number, hash) -> handOver(page, number, hash));
+      for (int number = 0; number < page.count; number++) {
+        if (!RowRing.hasEnded(page.address(number))) {
+          store.leaving.add(page, number, -1L);
+        }
+      }
+      store.leaving.flush();
       store.pages.drop(page);
     });
-  }
-
-  private void handOver(RingPage page, int number, long hash) {
-    store.handOver(hash, Integer.toUnsignedLong(RingPages.ref(page, number)), -1L);
   }
 
   private void forEachRow(RingPage page, RowAction action) {
