@@ -13,6 +13,7 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -24,20 +25,33 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class BatchMatcherTest {
+  /** A child whose keys are apart in one event, and which one event of its family does not reach. */
+  private static final String WIDE =
+      """
+      event made(x: key, size: int, y: key, z: key)
+      event seen(x: key, y: key, z: key)
+      event paid(y: key)
+      event shut(x: key)
+      event gone(z: key)
+      rule narrow per y { state s { on made -> t } state t { on paid -> done } }
+      rule wide per x, y, z { state s { on made -> t } state t { on seen or shut or gone -> done } }
+      """;
+
   private int matchCount;
   private int spreadElsewhere;
 
   @Test
   void findsEveryBindingThatOverlapsTheRange() {
-    RandomCase.seedsOfWholeLanguage(80).forEach(seed -> check(new RandomCase(seed, 5, 60)));
+    RandomCase.seedsOfWholeLanguage(80).forEach(seed -> check(new RandomCase(seed, 60, start -> start.writer.file(5) + WIDE)));
 
     assertThat(matchCount).isGreaterThan(1_000);
     assertThat(spreadElsewhere).isPositive();
   }
 
   private void check(RandomCase given) {
+    Program program = Program.of(List.of(AppliedRules.always(given.rules).placingByOwnKey(true)), 7);
     Sources sources = new Sources();
-    Batch batch = new Batch(route(given), new SourceRefs());
+    Batch batch = new Batch(route(given, program), new SourceRefs());
     batch.learnNames(sources);
     Unpacked unpacked = new Unpacked();
     batch.unpack(0, batch.count, unpacked);
@@ -45,8 +59,8 @@ class BatchMatcherTest {
     for (int event = 0; event < batch.count; event++) {
       unpacked.addTo(events, event);
     }
-    Families families = new Families(given.program);
-    for (PositionRange range : ranges(given, events)) {
+    Families families = new Families(program);
+    for (PositionRange range : ranges(given, program, events)) {
       BatchMatcher matcher = new BatchMatcher(families, range, sources);
       BatchMatches matches = batch.matches(matcher);
       assertThat(batch.matches(matcher)).isSameAs(matches);
@@ -57,13 +71,13 @@ class BatchMatcherTest {
     }
   }
 
-  private static byte[] route(RandomCase given) {
+  private static byte[] route(RandomCase given, Program program) {
     SourceNames names = new SourceNames();
-    Router router = new Router(given.program, List.of(PositionRange.ALL), names);
+    Router router = new Router(program, List.of(PositionRange.ALL), names);
     SplittableRandom random = given.random;
     long sequence = 0;
     for (TraceEvent event : given.trace) {
-      EventType type = given.program.latestType(event.type());
+      EventType type = program.latestType(event.type());
       int flags = random.nextInt(6) == 0 ? random.nextInt(4) : 0;
       byte[] fields = event.encode(type.schema(), flags != 0);
       byte[] bytes = Arrays.copyOf(fields, fields.length + EventBlock.TRACE_ID_BYTES);
@@ -89,11 +103,11 @@ class BatchMatcherTest {
   }
 
   /** Cuts the positions somewhere among those of one leading key. */
-  private static List<PositionRange> ranges(RandomCase given, EventBlock events) {
+  private static List<PositionRange> ranges(RandomCase given, Program program, EventBlock events) {
     int event = given.random.nextInt(events.size());
-    Route[] routes = given.program.type(events.type(event)).routes();
+    Route[] routes = program.type(events.type(event)).routes();
     Route route = routes[given.random.nextInt(routes.length)];
-    long first = Binding.of(route, events, event).range(given.program, route.rule()).first();
+    long first = Binding.of(route, events, event).range(program, route.rule()).first();
     long cut = (first & -1L << Integer.SIZE) | 1L << 31;
     return List.of(PositionRange.ALL, PositionRange.ALL.below(cut), PositionRange.ALL.from(cut));
   }
@@ -105,7 +119,7 @@ class BatchMatcherTest {
       EventBlock block = new EventBlock(1);
       matches.addTo(block, match);
       List<Integer> parents = new ArrayList<>();
-      for (int i = 0; entrance.isWhole() && i < entrance.family.parentMasks().length; i++) {
+      for (int i = 0; hasParents(entrance) && i < entrance.family.parentMasks().length; i++) {
         parents.add(matches.parentHash(match, i));
       }
       boolean isPlain = matches.flags(match) == 0 && matches.counts(match);
@@ -116,6 +130,8 @@ class BatchMatcherTest {
           List.of(
               entrance,
               describe(block, 0),
+              matches.wideBinding(match),
+              matches.wideHash(match),
               matches.binding(match),
               (int) matches.hashes[match],
               parents,
@@ -132,7 +148,7 @@ class BatchMatcherTest {
     List<List<Object>> all = new ArrayList<>();
     for (int event = 0; event < events.size(); event++) {
       for (Entrance entrance : families.entrances(events.type(event))) {
-        Route route = entrance.route(Long.numberOfTrailingZeros(entrance.members()));
+        Route route = entrance.anyRoute();
         Binding binding = Binding.of(route, events, event);
         PositionRange positions = binding.range(program, route.rule());
         if (!range.overlaps(positions)) {
@@ -145,13 +161,17 @@ class BatchMatcherTest {
                 || range.contains(
                     positions.first() | (spread & (positions.first() ^ positions.last())));
         spreadElsewhere += counts ? 0 : 1;
-        int[] parents = entrance.isWhole() ? entrance.family.parentMasks() : new int[0];
+        boolean isWide = entrance.isWhole() && entrance.isWide();
+        Binding own = isWide ? binding.project(1 << entrance.family.ownParameter()) : binding;
+        int[] parents = hasParents(entrance) ? entrance.family.parentMasks() : new int[0];
         all.add(
             List.of(
                 entrance,
                 describe(events, event),
                 binding,
                 binding.hash(program),
+                new Binding(entrance.mask, own.keys()),
+                own.hash(program),
                 Arrays.stream(parents)
                     .mapToObj(mask -> binding.project(mask).hash(program))
                     .toList(),
@@ -161,6 +181,10 @@ class BatchMatcherTest {
       }
     }
     return all;
+  }
+
+  private static boolean hasParents(Entrance entrance) {
+    return entrance.isWhole() && (entrance.isWide() || entrance.family.wide == 0);
   }
 
   private static List<Object> describe(EventBlock block, int event) {

@@ -9,6 +9,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,14 @@ class FamiliesTest {
         state start { on open set held = amount -> open }
         state open  { on shut if amount > held + %1$d fail "too much" -> done
                       on shut -> done  after 1m -> done }
+      }
+      """;
+
+  private static final String CHILD =
+      """
+      rule child per account, id {
+        state start { on open -> open }
+        state open  { on shut -> done  on close fail "still open" -> done }
       }
       """;
 
@@ -103,6 +112,28 @@ class FamiliesTest {
 
     assertThat(IntStream.range(0, families.familyCount()).map(id -> families.family(id).size()))
         .containsExactly(64, 64, 2);
+  }
+
+  @Test
+  void aChildSharesTheRowOfItsOwnKeyOnlyIfItsChangeSaysSo() {
+    RuleSet rules = RuleSet.compile(EVENTS + CHILD + copies(WITHIN, 1));
+    AppliedRules first = AppliedRules.always(rules);
+    AppliedRules later = new AppliedRules(rules, 9, Set.of()).placingByOwnKey(true);
+
+    families = new Families(Program.of(List.of(first, later), 0));
+    assertThat(families.of(0)).as("a running version").isNotSameAs(families.of(1));
+    assertThat(entrance("close").anyRoute().kind()).isEqualTo(Route.Kind.RANGE);
+
+    families = new Families(Program.of(List.of(first.placingByOwnKey(true)), 0));
+    RuleFamily family = requireNonNull(families.of(0));
+    assertThat(family).isSameAs(families.of(1));
+    assertThat(List.of(family.fullMask(), family.wideMask(), family.ownParameter()))
+        .containsExactly(1, 0b11, 1);
+    assertThat(entrance("close").anyRoute().kind()).isEqualTo(Route.Kind.EVERYWHERE);
+    assertThat(entrance("close").isWhole()).isFalse();
+    row.shape = family.empty;
+    step("open", 1, -1L);
+    assertThat(List.of(row.shape.isWide, row.shape.stamps)).isEqualTo(List.of(true, 1));
   }
 
   @Test
