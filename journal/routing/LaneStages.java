@@ -5,7 +5,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.order.ShardStages;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.*;
 import io.slicewatch.wire.*;
 import java.lang.reflect.Proxy;
 import java.util.*;
@@ -13,7 +13,7 @@ import java.util.*;
 /**
  * Times one lane's work on an event, by stage, and then a shard's decoding and moves. The lane has
  * 500,000 events a second from 10,000 sources, of which 25 carry half. Between stages it reads 8 MB,
- * as other actors would. Options: -Dranges=16 -Drounds=40 -Dkeys=uuid|long -Dfields=0 -Dwithin=0.
+ * as other actors would. Options: -Dranges=16 -Drounds=40 -Dkeys=uuid|long -Dfields=0 -Dwithin=0 -DownKey=false.
  */
 public final class LaneStages {
   static final int RANGES = Integer.getInteger("ranges", 16);
@@ -132,7 +132,8 @@ public final class LaneStages {
   }
 
   public static void main(String[] args) {
-    Program program = Program.of(RuleSet.compile(rules()));
+    Program program = Program.of(List.of(AppliedRules.always(RuleSet.compile(rules()))
+        .placingByOwnKey(Boolean.getBoolean("ownKey"))), 0);
     List<Delivery> deliveries = generate(program, 40);
     SplittableRandom random = new SplittableRandom(1);
     Context context = (Context) Proxy.newProxyInstance(Context.class.getClassLoader(),
@@ -183,6 +184,7 @@ public final class LaneStages {
           start = System.nanoTime();
           shards.match(i, batches[i]);
           ns[3][round] += System.nanoTime() - start;
+          shards.part();
           start = System.nanoTime();
           shards.step();
           ns[4][round] += System.nanoTime() - start;

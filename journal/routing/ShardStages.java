@@ -4,7 +4,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.*;
 import io.slicewatch.rules.program.Program;
-import java.util.List;
+import java.util.*;
 
 /** The shard's side of LaneStages. It keeps no rows: each match steps a row of its usual shape. */
 public final class ShardStages {
@@ -16,6 +16,8 @@ public final class ShardStages {
   final RowShape[] shapeByEntrance;
   final RowShape[] openedByFamily;
   final boolean[] opens;
+  final int[][] byEntrance = new int[32][1 << 16];
+  final int[] counts = new int[32];
   BatchMatches matches;
 
   public ShardStages(Program program, List<PositionRange> ranges) {
@@ -40,9 +42,18 @@ public final class ShardStages {
   public void step() {
     BatchMatches matches = this.matches;
     RowImage row = new RowImage();
-    for (int match = 0; match < matches.count; match++) {
-      Entrance entrance = families.entrance(matches.entrances[match]);
-      if (entrance.isReader()) continue;
+    for (int id = 0; id < opens.length; id++) if (!families.entrance(id).isReader()) step(matches, families.entrance(id), row);
+  }
+
+  /** Lists an entrance's matches, as the sieve does so that their branches can be predicted. */
+  public void part() {
+    Arrays.fill(counts, 0);
+    for (int match = 0; match < matches.count; match++) byEntrance[matches.entrances[match]][counts[matches.entrances[match]]++] = match;
+  }
+
+  void step(BatchMatches matches, Entrance entrance, RowImage row) {
+    for (int i = 0; i < counts[entrance.id]; i++) {
+      int match = byEntrance[entrance.id][i];
       RowShape opened = openedByFamily[entrance.family.id];
       row.shape = opens[entrance.id] && (opened.timed != 0 || opened.members == 0) ? entrance.family.empty : opened;
       row.words[2] = row.words[4] = 1 << 20;

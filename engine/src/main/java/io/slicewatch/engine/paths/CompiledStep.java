@@ -47,8 +47,7 @@ final class CompiledStep {
 
   private final RowShape shape;
   private final List<MemberStep> steps = new ArrayList<>();
-  private final MemberStep[] choosing;
-  private final int[] choices;
+  private final @Nullable MemberStep firstChoosing;
   private final long alwaysRefused;
   private Branch root;
   private int branches;
@@ -64,6 +63,7 @@ final class CompiledStep {
     this.applying = applying;
     this.openers = openers;
     this.validFromNs = isSteady ? steadyNs : Long.MAX_VALUE;
+    List<MemberStep> choosing = new ArrayList<>();
     long refused = 0;
     int newWord = RowImage.NEW_NUMBERS;
     for (long rest = applying; rest != 0; rest &= rest - 1) {
@@ -72,22 +72,31 @@ final class CompiledStep {
       MemberStep step = new MemberStep(shape, entrance, member, mayOpen, newWord);
       steps.add(step);
       newWord += shape.family.rule(member).variables().count();
-      refused |= !step.needsFrame() && step.fixedChoice() == MemberStep.REFUSED ? 1L << member : 0;
+      if (step.needsFrame()) {
+        choosing.stream()
+            .filter(step::repeats)
+            .findFirst()
+            .ifPresentOrElse(earlier -> earlier.standsFor |= step.standsFor, () -> choosing.add(step));
+      } else if (step.choice == MemberStep.REFUSED) {
+        refused |= step.standsFor;
+      }
+    }
+    for (int i = 1; i < choosing.size(); i++) {
+      choosing.get(i - 1).nextChoosing = choosing.get(i);
     }
     this.alwaysRefused = refused;
     this.isInert = steps.stream().allMatch(MemberStep::isInert);
-    this.choosing = steps.stream().filter(MemberStep::needsFrame).toArray(MemberStep[]::new);
-    this.choices = new int[choosing.length];
-    this.root = branchBefore(0);
+    this.firstChoosing = choosing.isEmpty() ? null : choosing.getFirst();
+    this.root = branchBefore(firstChoosing);
   }
 
-  private Branch branchBefore(int chooser) {
+  private Branch branchBefore(@Nullable MemberStep chooser) {
     branches++;
-    return new Branch(chooser < choosing.length ? choosing[chooser].choiceCount() : 0);
+    return new Branch(chooser == null ? 0 : chooser.choiceCount());
   }
 
   boolean needsFrame() {
-    return choosing.length != 0;
+    return firstChoosing != null;
   }
 
   /**
@@ -96,22 +105,31 @@ final class CompiledStep {
   long take(RowImage row, Frame frame, boolean mayRefuse) {
     long refused = alwaysRefused;
     Branch branch = root;
-    for (int i = 0; i < choosing.length; i++) {
-      int choice = choosing[i].choose(frame, row.words);
-      choices[i] = choice;
+    for (MemberStep step = firstChoosing; step != null; step = step.nextChoosing) {
+      int choice = step.choose(frame, row.words);
       if (choice == MemberStep.REFUSED) {
-        refused |= 1L << choosing[i].member;
+        refused |= step.standsFor;
         branch = null;
       } else if (branch != null) {
         branch = branch.byChoice[choice];
       }
     }
+    RowRewrite rewrite = branch == null ? null : branch.rewrite;
+    if (rewrite == null) {
+      return takeFirstTime(row, refused, mayRefuse);
+    }
+    rewrite.apply(row);
+    return 0;
+  }
+
+  /** The tree has no leaf for a step that is refused. */
+  private long takeFirstTime(RowImage row, long refused, boolean mayRefuse) {
     if (refused != 0) {
       // What is left of a row without just these would be one more shape.
       return shape.family.hasManyShapes() ? applying : refused;
     }
-    RowRewrite rewrite = branch == null ? null : branch.rewrite;
-    if (rewrite == null && (rewrite = compile(mayRefuse)) == null) {
+    RowRewrite rewrite = compile(mayRefuse);
+    if (rewrite == null) {
       return applying;
     }
     rewrite.apply(row);
@@ -125,11 +143,7 @@ final class CompiledStep {
       partByMember[part.member()] = RowRewrite.locate(shape, part);
     }
     Map<SharedValue, Integer> wordByValue = new HashMap<>();
-    int chooser = 0;
-    for (MemberStep step : steps) {
-      int choice = step.needsFrame() ? choices[chooser++] : step.fixedChoice();
-      partByMember[step.member] = step.after(choice, wordByValue);
-    }
+    steps.forEach(step -> partByMember[step.member] = step.after(wordByValue));
     List<ShapePart> parts = new ArrayList<>();
     for (ShapePart part : partByMember) {
       if (part != null) {
@@ -146,14 +160,14 @@ final class CompiledStep {
   private Branch leaf() {
     if (branches > MOST_BRANCHES) {
       branches = 0;
-      root = branchBefore(0);
+      root = branchBefore(firstChoosing);
     }
     Branch branch = root;
-    for (int i = 0; i < choices.length; i++) {
-      Branch child = branch.byChoice[choices[i]];
+    for (MemberStep step = firstChoosing; step != null; step = step.nextChoosing) {
+      Branch child = branch.byChoice[step.choice];
       if (child == null) {
-        child = branchBefore(i + 1);
-        branch.byChoice[choices[i]] = child;
+        child = branchBefore(step.nextChoosing);
+        branch.byChoice[step.choice] = child;
       }
       branch = child;
     }

@@ -28,6 +28,7 @@ public final class Entrance {
   private EventType eventType;
   private long members;
   private long steadyMembers;
+  private long steadyOpeners;
 
   Entrance(int id, RuleFamily family, int slot, Route route) {
     this.id = id;
@@ -44,6 +45,7 @@ public final class Entrance {
     connections.clear();
     members = 0;
     steadyMembers = 0;
+    steadyOpeners = 0;
     steadyFromNs = 0;
   }
 
@@ -53,6 +55,8 @@ public final class Entrance {
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
+    boolean opens = isWhole && route.rule().drainFromNs() == Long.MAX_VALUE;
+    steadyOpeners |= opens ? steadyMembers & 1L << member : 0;
     for (long changeNs : new long[] {route.fromNs(), route.untilNs(), route.rule().drainFromNs()}) {
       steadyFromNs = changeNs == Long.MAX_VALUE ? steadyFromNs : Math.max(steadyFromNs, changeNs);
     }
@@ -93,6 +97,10 @@ public final class Entrance {
 
   /** Those of them that make fresh instances then. */
   long openersAt(long timeNs) {
+    return timeNs >= steadyFromNs ? steadyOpeners : openersEarlier(timeNs);
+  }
+
+  private long openersEarlier(long timeNs) {
     long openers = 0;
     for (Connection each : connections) {
       openers |= timeNs < each.route.rule().drainFromNs() ? 1L << each.member : 0;

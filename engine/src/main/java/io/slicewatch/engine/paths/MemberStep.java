@@ -7,10 +7,14 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,22 @@ final class MemberStep {
   /** The choice that stands for any step with no move. */
   static final int REFUSED = -1;
 
+  /**
+   * A variable, and its word of the image or else its initial value. They are a linked list, since
+   * the compiler's loop over an array costs more than the one turn that it would take.
+   */
+  private record Transfer(int variable, int word, long initial, @Nullable Transfer next) {}
+
   final int member;
+
+  /** Its own bit, and those of the members that {@linkplain #repeats repeat} it. */
+  long standsFor;
+
+  /** The next member whose step needs a frame. */
+  @Nullable MemberStep nextChoosing;
+
+  /** What it chose last, or always chooses if it needs no frame. */
+  int choice;
 
   private final RuleVersion rule;
 
@@ -34,10 +53,8 @@ final class MemberStep {
   private final boolean isUnknown;
   private final int choiceOfNoLine;
   private final int[] choiceByLineNumber;
-  private final int[] readVariables;
-  private final int[] readWords;
-  private final long[] initialNumbers;
-  private final int[] setVariables;
+  private final @Nullable Transfer firstLoad;
+  private final @Nullable Transfer firstStore;
 
   /** The word in which the new value of variable 0 waits. */
   private final int firstNewWord;
@@ -47,6 +64,7 @@ final class MemberStep {
     Route route = entrance.route(member);
     ShapePart stored = shape.part(member);
     this.member = member;
+    this.standsFor = 1L << member;
     this.rule = route.rule();
     this.part = stored == null ? null : RowRewrite.locate(shape, stored);
     this.firstNewWord = firstNewWord;
@@ -75,11 +93,17 @@ final class MemberStep {
       line.source().assignments().forEach(each -> set.add(each.variable().index()));
     }
     int[] words = wordByVariable();
-    this.readVariables = read.stream().mapToInt(Integer::intValue).toArray();
-    this.readWords = Arrays.stream(readVariables).map(variable -> words[variable]).toArray();
-    this.initialNumbers =
-        Arrays.stream(readVariables).mapToLong(rule.variables()::initialNumber).toArray();
-    this.setVariables = set.stream().mapToInt(Integer::intValue).toArray();
+    this.firstLoad = transfers(read, variable -> words[variable]);
+    this.firstStore = transfers(set, variable -> firstNewWord + variable);
+    this.choice = isUnknown ? REFUSED : choiceOf(first);
+  }
+
+  private @Nullable Transfer transfers(Set<Integer> variables, IntUnaryOperator word) {
+    Transfer head = null;
+    for (int each : variables) {
+      head = new Transfer(each, word.applyAsInt(each), rule.variables().initialNumber(each), head);
+    }
+    return head;
   }
 
   private int state() {
@@ -93,6 +117,28 @@ final class MemberStep {
     int[] words = new int[rule.variables().count()];
     Arrays.fill(words, ShapePart.NONE);
     return words;
+  }
+
+  /**
+   * Whether it always takes the line that another does, and stores only values that the other has
+   * computed from the event. Fifty rules that keep one amount then run one line.
+   */
+  boolean repeats(MemberStep other) {
+    if (!isUnguarded() || !other.isUnguarded()) {
+      return false;
+    }
+    List<@Nullable SharedValue> values = values();
+    return !values.contains(null) && other.values().containsAll(values);
+  }
+
+  private boolean isUnguarded() {
+    return first != null && first.source().guard() == null && first.keepsCopy() && choice == 1;
+  }
+
+  private List<@Nullable SharedValue> values() {
+    List<@Nullable SharedValue> values = new ArrayList<>();
+    lines[0].source().assignments().forEach(each -> values.add(SharedValue.of(each)));
+    return values;
   }
 
   int choiceCount() {
@@ -109,35 +155,30 @@ final class MemberStep {
     return first != null && !first.isBare() && !isUnknown;
   }
 
-  /** The choice of a step that needs no frame. */
-  int fixedChoice() {
-    return isUnknown ? REFUSED : choiceOf(first);
-  }
-
   private int choiceOf(@Nullable Line line) {
     return line == null ? choiceOfNoLine : choiceByLineNumber[line.number()];
   }
 
   /** Runs the lines in a frame that has the event, and leaves new values beyond the row. */
   int choose(Frame frame, long[] words) {
-    for (int i = 0; i < readVariables.length; i++) {
-      int word = readWords[i];
-      frame.setNumber(readVariables[i], word == ShapePart.NONE ? initialNumbers[i] : words[word]);
+    for (Transfer load = firstLoad; load != null; load = load.next) {
+      frame.setNumber(load.variable, load.word == ShapePart.NONE ? load.initial : words[load.word]);
     }
     Line line = frame.step(first);
-    for (int variable : setVariables) {
-      words[firstNewWord + variable] = frame.number(variable);
+    for (Transfer store = firstStore; store != null; store = store.next) {
+      words[store.word] = frame.number(store.variable);
     }
-    return frame.overflowed() || frame.isLarge() ? REFUSED : choiceOf(line);
+    choice = frame.overflowed() || frame.isLarge() ? REFUSED : choiceOf(line);
+    return choice;
   }
 
   /**
-   * Returns the part after a choice, located, or null if there is then no instance.
+   * Returns the part after its {@link #choice}, located, or null if there is then no instance.
    *
    * @param wordByValue where other members have put values that depend on the event alone. Members
    *     that store the same one share it
    */
-  @Nullable ShapePart after(int choice, Map<SharedValue, Integer> wordByValue) {
+  @Nullable ShapePart after(Map<SharedValue, Integer> wordByValue) {
     if (choice == 0) {
       return part;
     }

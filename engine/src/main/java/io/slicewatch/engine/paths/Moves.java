@@ -64,11 +64,10 @@ public final class Moves {
         || step.asked != members
         || step.entrance != entrance
         || timeNs < step.validFromNs) {
-      long applying = members & entrance.membersAt(timeNs);
       if (timeNs < 0) {
-        return applying;
+        return members & entrance.membersAt(timeNs);
       }
-      step = find(row.shape, entrance, members, applying, members & entrance.openersAt(timeNs));
+      step = find(row.shape, entrance, members, timeNs);
     }
     if (step.needsFrame()) {
       frame.event(entrance.eventType(), bytes, fieldsAt, timeNs);
@@ -95,6 +94,11 @@ public final class Moves {
       step = find(shape, entrance, members, applying, openers);
     }
     return step.isInert;
+  }
+
+  private static CompiledStep find(RowShape shape, Entrance entrance, long asked, long timeNs) {
+    long openers = asked & entrance.openersAt(timeNs);
+    return find(shape, entrance, asked, asked & entrance.membersAt(timeNs), openers);
   }
 
   /** Finds or compiles a step, and puts it first among those of its slot. */

@@ -20,12 +20,20 @@ final class RowRewrite {
 
   private final RowShape target;
 
-  /** In order, each with the word to write above the word to read. */
-  private final int[] copies;
+  // In order, each with the word to write above the word to read. A stamp and a number need no
+  // loop, which would cost more than they do. A copy of 0 does nothing.
+  private final int firstCopy;
+  private final int secondCopy;
+  private final int thirdCopy;
+  private final int @Nullable [] moreCopies;
 
   private RowRewrite(RowShape target, int[] copies) {
+    int[] padded = Arrays.copyOf(copies, Math.max(3, copies.length));
     this.target = target;
-    this.copies = copies;
+    this.firstCopy = padded[0];
+    this.secondCopy = padded[1];
+    this.thirdCopy = padded[2];
+    this.moreCopies = copies.length > 3 ? Arrays.copyOfRange(copies, 3, copies.length) : null;
   }
 
   /** Returns one of a shape's parts, located. Its array of numbers is the caller's to change. */
@@ -103,12 +111,21 @@ final class RowRewrite {
   @SuppressWarnings("ReferenceEquality")
   void apply(RowImage row) {
     long[] words = row.words;
-    for (int copy : copies) {
-      words[copy >>> INDEX_BITS] = words[(char) copy];
+    copy(words, firstCopy);
+    copy(words, secondCopy);
+    copy(words, thirdCopy);
+    if (moreCopies != null) {
+      for (int copy : moreCopies) {
+        copy(words, copy);
+      }
     }
     // Storing a reference runs the collector's barrier, and a sum stays in its shape.
     if (row.shape != target) {
       row.shape = target;
     }
+  }
+
+  private static void copy(long[] words, int copy) {
+    words[copy >>> INDEX_BITS] = words[(char) copy];
   }
 }
