@@ -13,13 +13,14 @@ import java.util.*;
 /**
  * Times one lane's work on an event, by stage, and then a shard's decoding and moves. The lane has
  * 500,000 events a second from 10,000 sources, of which 25 carry half. Between stages it reads 8 MB,
- * as other actors would. Options: -Dranges=16 -Drounds=40 -Dkeys=uuid|long -Dfields=0 -Dwithin=0 -DownKey=false.
+ * as other actors would. Options: -Dranges=16 -Drounds=40 -Dkeys=uuid|long -Dfields=0 -Dwithin=0 -Dcopies=1 -DownKey=false.
  */
 public final class LaneStages {
   static final int RANGES = Integer.getInteger("ranges", 16);
   static final int FIELDS = Integer.getInteger("fields", 0);
   static final int WITHIN = Integer.getInteger("within", 0);
   static final boolean LONG = System.getProperty("keys", "uuid").equals("long");
+  static final int COPIES = Integer.getInteger("copies", 1);
   static final int SOURCES = 10_000;
   static final long[] OTHER_WORK = new long[1 << 20];
   static long sink;
@@ -62,7 +63,12 @@ public final class LaneStages {
           state open  { on capture if amount > held%2$s fail "h" -> done
                         on capture or release -> done  after %3$ds -> done } }
         """.formatted(i, i == 0 ? "" : " + " + i, 30 + i);
-    return text;
+    StringBuilder all = new StringBuilder();
+    for (int copy = 0; copy < COPIES; copy++) {
+      all.append(text.replaceAll("(?<=(event|on|or) (hold|capture|release|close|reopen))\\b", "" + copy)
+          .replaceAll("(rule \\w+)", "$1_" + copy));
+    }
+    return all.toString();
   }
 
   static String key(String prefix, String alphabet, int letters, long number) {
@@ -74,13 +80,15 @@ public final class LaneStages {
 
   static List<Delivery> generate(Program program, int deliveries) {
     SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
-    List<EventSchema> holds = List.of(program.latestType("hold").schema());
-    List<EventSchema> settles =
-        List.of(program.latestType("capture").schema(), program.latestType("release").schema());
+    List<List<EventSchema>> schemas = new ArrayList<>();
+    for (int copy = 0; copy < COPIES; copy++) {
+      schemas.add(List.of(program.latestType("hold" + copy).schema()));
+      schemas.add(List.of(program.latestType("capture" + copy).schema(), program.latestType("release" + copy).schema()));
+    }
     LaneSource[] sources = new LaneSource[SOURCES];
     long[] sequences = random.longs(SOURCES, 0, 20_000).toArray();
     for (int i = 0; i < SOURCES; i++) {
-      sources[i] = new LaneSource(i, "service-" + i, random.nextLong(), i % 2 == 0 ? holds : settles);
+      sources[i] = new LaneSource(i, "service-" + i, random.nextLong(), schemas.get(i % schemas.size()));
       sequences[i] += i < 25 ? 3_000_000 : 0;
     }
     List<Delivery> all = new ArrayList<>();
@@ -147,7 +155,9 @@ public final class LaneStages {
     }
     router.setRanges(ranges);
     router.setCounting(true);
+    long heap = heap(), began = System.nanoTime();
     ShardStages shards = new ShardStages(program, ranges);
+    double familiesMs = (System.nanoTime() - began) / 1e6, familiesMb = (heap() - heap) / 1e6;
     IdentityHashMap<List<EventSchema>, FieldType[][]> layouts = new IdentityHashMap<>();
     EventCursor cursor = new EventCursor();
     String[] names = {"check", "route", "take", "match", "moves"};
@@ -197,6 +207,17 @@ public final class LaneStages {
       System.out.printf("%s %.1f (%.1f)  ", names[i], warm[warm.length / 2], warm[0]);
     }
     System.out.printf("ns an event, median (least); %.1f bytes%n", (double) bytes / events);
+    if (COPIES > 1) {
+      heap = heap();
+      shards.forgetMoves(program);
+      System.out.printf("families: %.0f ms, %.1f MB; moves %.1f MB%n", familiesMs, familiesMb, (heap - heap()) / 1e6);
+      java.lang.ref.Reference.reachabilityFence(List.of(shards, router, deliveries, told));
+    }
+  }
+
+  static long heap() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   static int check(EventCursor cursor) {

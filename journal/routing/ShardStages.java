@@ -16,8 +16,7 @@ public final class ShardStages {
   final RowShape[] shapeByEntrance;
   final RowShape[] openedByFamily;
   final boolean[] opens;
-  final int[][] byEntrance = new int[32][1 << 16];
-  final int[] counts = new int[32];
+  final long[] parted = new long[1 << 16];
   BatchMatches matches;
 
   public ShardStages(Program program, List<PositionRange> ranges) {
@@ -28,7 +27,7 @@ public final class ShardStages {
     opens = new boolean[families.entranceCount()];
     for (int id = 0; id < opens.length; id++) {
       Entrance entrance = families.entrance(id);
-      opens[id] = entrance.type == program.latestType("hold").index();
+      opens[id] = program.type(entrance.type).name().startsWith("hold");
       shapeByEntrance[id] = openedByFamily[entrance.family.id] = entrance.family.empty;
     }
   }
@@ -42,18 +41,26 @@ public final class ShardStages {
   public void step() {
     BatchMatches matches = this.matches;
     RowImage row = new RowImage();
-    for (int id = 0; id < opens.length; id++) if (!families.entrance(id).isReader()) step(matches, families.entrance(id), row);
+    for (int from = 0, to; from < matches.count; from = to) {
+      Entrance entrance = families.entrance((int) (parted[from] >>> 32));
+      for (to = from; to < matches.count && parted[to] >>> 32 == entrance.id; ) to++;
+      if (!entrance.isReader()) step(matches, entrance, row, from, to);
+    }
   }
 
-  /** Lists an entrance's matches, as the sieve does so that their branches can be predicted. */
+  /** Puts each entrance's matches together, as the sieve does so that their branches can be predicted. */
   public void part() {
-    Arrays.fill(counts, 0);
-    for (int match = 0; match < matches.count; match++) byEntrance[matches.entrances[match]][counts[matches.entrances[match]]++] = match;
+    for (int match = 0; match < matches.count; match++) parted[match] = (long) matches.entrances[match] << 32 | match;
+    Arrays.sort(parted, 0, matches.count);
   }
 
-  void step(BatchMatches matches, Entrance entrance, RowImage row) {
-    for (int i = 0; i < counts[entrance.id]; i++) {
-      int match = byEntrance[entrance.id][i];
+  public void forgetMoves(Program program) {
+    families.setProgram(program);
+  }
+
+  void step(BatchMatches matches, Entrance entrance, RowImage row, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int match = (int) parted[i];
       RowShape opened = openedByFamily[entrance.family.id];
       row.shape = opens[entrance.id] && (opened.timed != 0 || opened.members == 0) ? entrance.family.empty : opened;
       row.words[2] = row.words[4] = 1 << 20;
