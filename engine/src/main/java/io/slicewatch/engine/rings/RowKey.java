@@ -22,12 +22,24 @@ final class RowKey {
       bytes = new byte[ring.keyBytes + Long.BYTES];
     }
     Memory.read(row + ring.keyAt, bytes, 0, ring.keyBytes);
-    length = length(bytes, 0, ring.fullMask);
+    length = length(bytes, 0, ring.keyMask);
   }
 
   /** Returns the hash by which the sieve finds the row that was loaded. */
   long rowHash(RowRing ring, Program program) {
-    return hash(program, bytes, 0, ring.fullMask, ring.fullMask) ^ ring.shape.family.salt;
+    return hash(program, bytes, 0, ring.keyMask, ring.ownMask) ^ ring.shape.family.salt;
+  }
+
+  /** Returns the row's {@linkplain RowSums#hashes hashes for the digest}, given that one. */
+  long digestHashes(RowRing ring, Program program, long rowHash) {
+    int mask = ring.keyMask;
+    return RowSums.hashes(rowHash, ring.isWide ? (int) hash(program, bytes, 0, mask, mask) : 0);
+  }
+
+  /** Returns where the keys of the first of some parameters are, among those of a whole mask. */
+  static int start(byte[] keys, int at, int wanted) {
+    int before = Integer.lowestOneBit(wanted) - 1;
+    return before == 0 ? at : at + length(keys, at, before);
   }
 
   /** Whether a row has not ended, and has the keys of a binding. It may be loaded on the way. */
@@ -41,7 +53,7 @@ final class RowKey {
       return false;
     }
     load(ring, row);
-    return contains(ring.fullMask, parent);
+    return contains(ring.keyMask, parent);
   }
 
   private boolean contains(int fullMask, Binding part) {
@@ -75,8 +87,8 @@ final class RowKey {
   }
 
   static int length(byte[] keys, int start, int mask) {
-    int at = start;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
+    int at = start + Keys.length(keys, start);
+    for (int rest = mask & (mask - 1); rest != 0; rest &= rest - 1) {
       at += Keys.length(keys, at);
     }
     return at - start;
@@ -84,6 +96,12 @@ final class RowKey {
 
   /** Combines the hashes of those keys that are {@code wanted}, out of all that are in a mask. */
   static long hash(Program program, byte[] keys, int start, int mask, int wanted) {
+    return wanted == 1
+        ? program.hashKey(keys, start, Keys.length(keys, start))
+        : hashSeveral(program, keys, start, mask, wanted);
+  }
+
+  private static long hashSeveral(Program program, byte[] keys, int start, int mask, int wanted) {
     long hash = 0;
     int at = start;
     for (int rest = mask; (rest & wanted) != 0; rest &= rest - 1) {

@@ -2,8 +2,8 @@ package io.slicewatch.simulator.world;
 
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.MessageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -271,7 +272,7 @@ public final class Network {
   private Message throughCodec(Message message) {
     int sent = sentByType.merge(message.getClass(), 1, Integer::sum);
     return sent <= ALWAYS_ENCODED || sent % ENCODING_SAMPLE == 0
-        ? Codec.decode(Codec.encode(message), message.getClass())
+        ? Objects.requireNonNull(MessageCodec.decode(MessageCodec.encode(message)))
         : message;
   }
 }
