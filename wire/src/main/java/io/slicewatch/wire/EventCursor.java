@@ -23,7 +23,6 @@ public final class EventCursor {
   /** Keeps sums of times and bounds from overflowing. It is over two years. */
   private static final long MAX_STATED_NS = 1L << 56;
 
-  private final int[] fieldOffsets = new int[Protocol.MAX_FIELDS + 1];
   private FieldType[][] layouts = {};
   private byte[] bytes = {};
   private int offset;
@@ -94,23 +93,23 @@ public final class EventCursor {
     tagAgeNs = 0;
     tagGiver = Tags.NOBODY;
     if (bytes[offset] < 0 && offset + 1 < limit && bytes[offset + 1] == 0) {
-      readTiming(check);
+      readTiming();
     }
-    long head = varint(check, 4L * layouts.length + BlockWriter.UNKNOWN);
+    long head = head();
     kind = (int) head & 3;
     schemaIndex = (int) (head >>> 2);
-    timeNs = untilNs + varint(check, Long.MAX_VALUE - untilNs);
+    timeNs = untilNs + varint(Long.MAX_VALUE - untilNs);
     untilNs = timeNs;
     bodyOffset = offset;
     if (kind >= BlockWriter.LOST) {
-      reason = (int) varint(check, REASONS.length - 1);
+      reason = (int) varint(REASONS.length - 1);
     } else if (kind == BlockWriter.TRACED) {
       offset += Protocol.TRACE_ID_BYTES;
     }
     if (kind == BlockWriter.UNKNOWN) {
       schemaIndex--;
-      untilNs += varint(check, Long.MAX_VALUE - untilNs);
-      eventCount = varint(check, Long.MAX_VALUE);
+      untilNs += varint(Long.MAX_VALUE - untilNs);
+      eventCount = varint(Long.MAX_VALUE);
       valuesOffset = offset;
     } else {
       readValues(check);
@@ -118,19 +117,25 @@ public final class EventCursor {
     return true;
   }
 
-  private void readTiming(boolean check) {
+  /** A source with up to 32 types has heads of one byte, so the next read need not wait for this. */
+  private long head() {
+    long most = 4L * layouts.length + BlockWriter.UNKNOWN;
+    return offset < limit && bytes[offset] >= 0 && bytes[offset] <= most ? bytes[offset++] : varint(most);
+  }
+
+  private void readTiming() {
     int flags = Byte.toUnsignedInt(bytes[offset]) - BlockWriter.TIMING;
     require(flags > 0 && flags < 2 * BlockWriter.HAS_GIVER);
     offset += 2;
     if ((flags & BlockWriter.HAS_BOUND) != 0) {
-      boundEarlyNs = varint(check, MAX_STATED_NS);
-      boundLateNs = varint(check, MAX_STATED_NS);
+      boundEarlyNs = varint(MAX_STATED_NS);
+      boundLateNs = varint(MAX_STATED_NS);
     }
     if ((flags & BlockWriter.HAS_LIFT) != 0) {
-      liftNs = varint(check, MAX_STATED_NS);
+      liftNs = varint(MAX_STATED_NS);
     }
     if ((flags & BlockWriter.HAS_TAG) != 0) {
-      tagAgeNs = varint(check, MAX_STATED_NS);
+      tagAgeNs = varint(MAX_STATED_NS);
     }
     if ((flags & BlockWriter.HAS_GIVER) != 0) {
       require(offset + Long.BYTES <= limit);
@@ -144,23 +149,27 @@ public final class EventCursor {
     FieldType[] types = layouts[schemaIndex];
     int at = offset;
     valuesOffset = at;
-    for (int i = 0; i < types.length; i++) {
-      fieldOffsets[i] = at;
-      FieldType type = types[i];
-      if (kind != BlockWriter.LOST || type == FieldType.KEY) {
-        int length =
-            check ? Values.validate(type, bytes, at, limit) : Values.length(type, bytes, at);
-        require(length > 0);
+    if (check) {
+      for (FieldType type : types) {
+        int length = isPresent(type) ? Values.validate(type, bytes, at, limit) : 0;
+        require(length >= 0);
         at += length;
       }
+      require(at - valuesOffset <= Protocol.MAX_EVENT_BYTES);
+    } else {
+      for (FieldType type : types) {
+        at += isPresent(type) ? Values.length(type, bytes, at) : 0;
+      }
     }
-    require(at - valuesOffset <= Protocol.MAX_EVENT_BYTES);
-    fieldOffsets[types.length] = at;
     offset = at;
   }
 
-  private long varint(boolean check, long max) {
-    int length = check ? Varints.validate(bytes, offset, limit) : Varints.length(bytes, offset);
+  private boolean isPresent(FieldType type) {
+    return kind != BlockWriter.LOST || type == FieldType.KEY;
+  }
+
+  private long varint(long max) {
+    int length = Varints.validate(bytes, offset, limit);
     require(length > 0);
     long value = Varints.read(bytes, offset);
     require(value >= 0 && value <= max);
@@ -270,22 +279,33 @@ public final class EventCursor {
 
   /** Returns where a field's value starts. */
   public int fieldOffset(int field) {
-    return fieldOffsets[field];
+    int at = valuesOffset;
+    for (int before = 0; before < field; before++) {
+      at += lengthAt(before, at);
+    }
+    return at;
+  }
+
+  private int lengthAt(int field, int at) {
+    FieldType type = layouts[schemaIndex][field];
+    return isPresent(type) ? Values.length(type, bytes, at) : 0;
   }
 
   /** Returns the length of a field's value: 0 for what a lost event lacks. */
   public int fieldLength(int field) {
-    return fieldOffsets[field + 1] - fieldOffsets[field];
+    return lengthAt(field, fieldOffset(field));
   }
 
   /** Copies the values of the event's keys alone, and returns the offset after them. */
   public int copyKeys(byte[] target, int at) {
     FieldType[] types = layouts[schemaIndex];
-    for (int i = 0; i < types.length; i++) {
+    for (int i = 0, from = valuesOffset; i < types.length; i++) {
+      int length = lengthAt(i, from);
       if (types[i] == FieldType.KEY) {
-        System.arraycopy(bytes, fieldOffset(i), target, at, fieldLength(i));
-        at += fieldLength(i);
+        System.arraycopy(bytes, from, target, at, length);
+        at += length;
       }
+      from += length;
     }
     return at;
   }

@@ -51,34 +51,17 @@ public final class Utf8 {
   /** Returns whether the bytes are well-formed UTF-8. */
   public static boolean isValid(byte[] bytes, int offset, int length) {
     int end = offset + length;
-    while (offset < end) {
-      if (end - offset >= Long.BYTES && (BigEndian.getLong(bytes, offset) & HIGH_BITS) == 0) {
-        offset += Long.BYTES;
-        continue;
-      }
-      int lead = bytes[offset++];
-      if (lead >= 0) {
-        continue;
-      }
-      int following = Integer.numberOfLeadingZeros(~lead << 24) - 1;
-      if (following < 1 || following > 3 || following > end - offset) {
-        return false;
-      }
-      int codePoint = lead & (0x3F >> following);
-      for (int i = 0; i < following; i++) {
-        int next = bytes[offset++];
-        if ((next & 0xC0) != 0x80) {
-          return false;
-        }
-        codePoint = codePoint << 6 | (next & 0x3F);
-      }
-      if (continuationBytes(codePoint) != following
-          || isSurrogate(codePoint)
-          || codePoint > Character.MAX_CODE_POINT) {
-        return false;
+    int at = offset;
+    while (end - at >= Long.BYTES && (BigEndian.getLong(bytes, at) & HIGH_BITS) == 0) {
+      at += Long.BYTES;
+    }
+    if (end - at < Long.BYTES && at <= bytes.length - Long.BYTES) {
+      long rest = ~(-1L >>> (Byte.SIZE * (end - at)));
+      if ((BigEndian.getLong(bytes, at) & HIGH_BITS & rest) == 0) {
+        return true;
       }
     }
-    return true;
+    return Utf8States.accept(bytes, at, end);
   }
 
   private static int continuationBytes(int codePoint) {

@@ -15,6 +15,9 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the {@link BatchMatches} of one engine's families and range, for one thread. */
@@ -44,6 +47,7 @@ public final class BatchMatcher {
   private final PositionRange range;
   private final Sources sources;
   private final KeyHasher hasher;
+  private final Map<List<Integer>, KeyPlaces> knownPlaces = new HashMap<>();
   private final Unpacked events = new Unpacked();
 
   /** The top halves of the range's first position, and of its last less that. */
@@ -94,7 +98,7 @@ public final class BatchMatcher {
   }
 
   private KeyPlan addPlan(int type) {
-    KeyPlan plan = new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher);
+    KeyPlan plan = new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher, knownPlaces);
     planByType[type] = plan;
     return plan;
   }
@@ -118,7 +122,7 @@ public final class BatchMatcher {
       }
       int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
       if (place != OUTSIDE
-          && (way.entrance.membersAt(timeNs) != 0 || (flags & NOT_ACCEPTED) != 0)) {
+          && (timeNs >= way.openFromNs || applies(way, timeNs, flags))) {
         add(
             way,
             event,
@@ -128,6 +132,11 @@ public final class BatchMatcher {
       }
       way = way.next;
     }
+  }
+
+  /** A late event may be news for a version that has stopped. */
+  private static boolean applies(Way way, long timeNs, int flags) {
+    return (flags & NOT_ACCEPTED) != 0 || way.entrance.membersAt(timeNs) != 0;
   }
 
   private void add(Way way, int event, byte[] bytes, int flags, long fields) {

@@ -7,6 +7,9 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,8 @@ final class KeyHasher {
   @SuppressWarnings("ArrayRecordComponent")
   record KeyField(int place, FieldType @Nullable [] before, @Nullable KeyField next) {}
 
+  private record Wanted(List<FieldType> types, BitSet fields) {}
+
   long[] hashes = {0};
 
   /** Where a key starts, above where it ends. */
@@ -30,6 +35,9 @@ final class KeyHasher {
 
   private final Hasher64 hasher;
   private long[] hashByField = {};
+
+  /** Types that are alike share their lists, so that thousands of them stay in the cache. */
+  private final Map<Wanted, KeyField> prepared = new HashMap<>();
 
   KeyHasher(Hasher64 hasher) {
     this.hasher = hasher;
@@ -47,6 +55,11 @@ final class KeyHasher {
       spans = new long[types.length + 1];
       hashByField = new long[types.length];
     }
+    return prepared.computeIfAbsent(
+        new Wanted(List.of(types).subList(0, fields.length()), fields), _ -> list(types, fields));
+  }
+
+  private static @Nullable KeyField list(FieldType[] types, BitSet fields) {
     KeyField first = null;
     for (int field = fields.length() - 1; field >= 0; field = fields.previousSetBit(field - 1)) {
       FieldType[] before = Arrays.copyOfRange(types, fields.previousSetBit(field - 1) + 1, field);

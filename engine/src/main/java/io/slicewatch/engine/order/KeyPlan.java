@@ -8,6 +8,8 @@ import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +21,17 @@ final class KeyPlan {
   /** The places of some keys. Up to two are also spelled out, with place 0 for each that is not. */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyPlaces(int[] all, boolean areFew, int former, int last) {
-    static KeyPlaces of(Route route, int mask) {
+    /** Entrances that are alike share one, so that thousands of them stay in the cache. */
+    static KeyPlaces of(Route route, int mask, Map<List<Integer>, KeyPlaces> known) {
       int[] all =
           IntStream.range(0, Integer.SIZE)
               .filter(parameter -> (mask >>> parameter & 1) != 0)
               .map(parameter -> route.fieldOf(parameter) + 1)
               .toArray();
       int count = all.length;
-      return new KeyPlaces(
-          all, count <= 2, count < 2 ? 0 : all[count - 2], count < 1 ? 0 : all[count - 1]);
+      return known.computeIfAbsent(
+          Arrays.stream(all).boxed().toList(),
+          _ -> new KeyPlaces(all, count <= 2, count < 2 ? 0 : all[count - 2], count < 1 ? 0 : all[count - 1]));
     }
   }
 
@@ -37,6 +41,7 @@ final class KeyPlan {
     final int id;
     final int slot;
     final long salt;
+    final long openFromNs;
 
     /** Those of the wide members, if it reaches any. */
     final KeyPlaces keys;
@@ -57,7 +62,7 @@ final class KeyPlan {
     /** The next with another leading key, so that one test of a key turns several away. */
     final @Nullable Way nextLeading;
 
-    Way(Entrance entrance, @Nullable Way next) {
+    Way(Entrance entrance, @Nullable Way next, Map<List<Integer>, KeyPlaces> known) {
       Route route = entrance.anyRoute();
       RuleFamily family = entrance.family;
       int[] parents = family.parentMasks();
@@ -66,11 +71,12 @@ final class KeyPlan {
       this.entrance = entrance;
       this.id = entrance.id;
       this.slot = entrance.slot;
+      this.openFromNs = entrance.openFromNs();
       this.salt = family.salt;
-      this.keys = KeyPlaces.of(route, route.mask());
+      this.keys = KeyPlaces.of(route, route.mask(), known);
       this.own =
           entrance.isWhole() && entrance.isWide() ? route.fieldOf(family.ownParameter()) + 1 : 0;
-      this.firstParent = KeyPlaces.of(route, hasParents ? parents[0] : 0);
+      this.firstParent = KeyPlaces.of(route, hasParents ? parents[0] : 0, known);
       int[] all = keys.all;
       boolean areAdjacent = IntStream.range(0, all.length).allMatch(i -> all[i] == all[0] + i);
       this.start = areAdjacent && all.length > 0 ? all[0] : 0;
@@ -84,13 +90,13 @@ final class KeyPlan {
   final @Nullable Way firstWay;
   final int ways;
 
-  KeyPlan(FieldType[] types, Entrance[] entrances, KeyHasher hasher) {
+  KeyPlan(FieldType[] types, Entrance[] entrances, KeyHasher hasher, Map<List<Integer>, KeyPlaces> known) {
     Entrance[] sorted = entrances.clone();
     Arrays.sort(sorted, Comparator.comparingInt(each -> KeyHasher.leadingPlace(each.anyRoute())));
     BitSet bound = new BitSet();
     Way way = null;
     for (int i = sorted.length - 1; i >= 0; i--) {
-      way = new Way(sorted[i], way);
+      way = new Way(sorted[i], way, known);
       Arrays.stream(way.keys.all).forEach(place -> bound.set(place - 1));
     }
     this.firstField = hasher.prepare(types, bound);

@@ -89,6 +89,11 @@ public final class Entrance {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
   }
 
+  /** From this time on, every accepted event applies to some member. */
+  public long openFromNs() {
+    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
+  }
+
   private long membersEarlier(long timeNs) {
     long applying = 0;
     for (Connection each : connections) {
