@@ -117,10 +117,14 @@ public final class EventCursor {
     return true;
   }
 
-  /** A source with up to 32 types has heads of one byte, so the next read need not wait for this. */
+  /**
+   * A source with up to 32 types has heads of one byte, so the next read need not wait for this.
+   */
   private long head() {
     long most = 4L * layouts.length + BlockWriter.UNKNOWN;
-    return offset < limit && bytes[offset] >= 0 && bytes[offset] <= most ? bytes[offset++] : varint(most);
+    return offset < limit && bytes[offset] >= 0 && bytes[offset] <= most
+        ? bytes[offset++]
+        : varint(most);
   }
 
   private void readTiming() {

@@ -4,8 +4,8 @@ package io.slicewatch.wire;
  * Checks UTF-8 by the table of well-formed sequences in the Unicode standard, with no branch on the
  * bytes, whose mix of lengths no processor predicts.
  *
- * <p>Each byte has a word that holds, for every state, the next one. A state is the place of its own
- * six bits in that word, so a step is one shift.
+ * <p>Each byte has a word that holds, for every state, the next one. A state is the place of its
+ * own six bits in that word, so a step is one shift.
  */
 final class Utf8States {
   // State 0 is an error, and leads only to itself.

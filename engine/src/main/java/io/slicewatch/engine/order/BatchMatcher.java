@@ -98,7 +98,8 @@ public final class BatchMatcher {
   }
 
   private KeyPlan addPlan(int type) {
-    KeyPlan plan = new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher, knownPlaces);
+    KeyPlan plan =
+        new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher, knownPlaces);
     planByType[type] = plan;
     return plan;
   }
@@ -121,8 +122,7 @@ public final class BatchMatcher {
         continue;
       }
       int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
-      if (place != OUTSIDE
-          && (timeNs >= way.openFromNs || applies(way, timeNs, flags))) {
+      if (place != OUTSIDE && (timeNs >= way.openFromNs || applies(way, timeNs, flags))) {
         add(
             way,
             event,

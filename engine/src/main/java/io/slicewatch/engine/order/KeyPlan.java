@@ -31,7 +31,9 @@ final class KeyPlan {
       int count = all.length;
       return known.computeIfAbsent(
           Arrays.stream(all).boxed().toList(),
-          _ -> new KeyPlaces(all, count <= 2, count < 2 ? 0 : all[count - 2], count < 1 ? 0 : all[count - 1]));
+          _ ->
+              new KeyPlaces(
+                  all, count <= 2, count < 2 ? 0 : all[count - 2], count < 1 ? 0 : all[count - 1]));
     }
   }
 
@@ -90,7 +92,11 @@ final class KeyPlan {
   final @Nullable Way firstWay;
   final int ways;
 
-  KeyPlan(FieldType[] types, Entrance[] entrances, KeyHasher hasher, Map<List<Integer>, KeyPlaces> known) {
+  KeyPlan(
+      FieldType[] types,
+      Entrance[] entrances,
+      KeyHasher hasher,
+      Map<List<Integer>, KeyPlaces> known) {
     Entrance[] sorted = entrances.clone();
     Arrays.sort(sorted, Comparator.comparingInt(each -> KeyHasher.leadingPlace(each.anyRoute())));
     BitSet bound = new BitSet();

@@ -76,7 +76,8 @@ final class CompiledStep {
         choosing.stream()
             .filter(step::repeats)
             .findFirst()
-            .ifPresentOrElse(earlier -> earlier.standsFor |= step.standsFor, () -> choosing.add(step));
+            .ifPresentOrElse(
+                earlier -> earlier.standsFor |= step.standsFor, () -> choosing.add(step));
       } else if (step.choice == MemberStep.REFUSED) {
         refused |= step.standsFor;
       }

@@ -25,7 +25,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class BatchMatcherTest {
-  /** A child whose keys are apart in one event, and which one event of its family does not reach. */
+  /**
+   * A child whose keys are apart in one event, and which one event of its family does not reach.
+   */
   private static final String WIDE =
       """
       event made(x: key, size: int, y: key, z: key)
@@ -42,14 +44,16 @@ class BatchMatcherTest {
 
   @Test
   void findsEveryBindingThatOverlapsTheRange() {
-    RandomCase.seedsOfWholeLanguage(80).forEach(seed -> check(new RandomCase(seed, 60, start -> start.writer.file(5) + WIDE)));
+    RandomCase.seedsOfWholeLanguage(80)
+        .forEach(seed -> check(new RandomCase(seed, 60, start -> start.writer.file(5) + WIDE)));
 
     assertThat(matchCount).isGreaterThan(1_000);
     assertThat(spreadElsewhere).isPositive();
   }
 
   private void check(RandomCase given) {
-    Program program = Program.of(List.of(AppliedRules.always(given.rules).placingByOwnKey(true)), 7);
+    Program program =
+        Program.of(List.of(AppliedRules.always(given.rules).placingByOwnKey(true)), 7);
     Sources sources = new Sources();
     Batch batch = new Batch(route(given, program), new SourceRefs());
     batch.learnNames(sources);

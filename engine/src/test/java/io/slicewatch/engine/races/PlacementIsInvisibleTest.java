@@ -15,19 +15,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A child that is placed by its own key has the verdicts that it has beside its parent. */
 final class PlacementIsInvisibleTest {
-  private static final String RULES =
-      """
-      rule child per a, b {
-        var n0: int = 0
-        state start   { on x set n0 = n -> open }
-        state open    { on y if n > n0 fail "more" -> done  on y -> done  on z -> closing
-                        after %2$dms -> done }
-        state closing { on y fail "after" -> done  on z -> open  after %1$dms fail "open" -> done } }
-      rule own per b {
-        state start { on x -> open }
-        state open  { on y -> done  after %1$dms fail "late" -> done } }
-      """;
-
   static IntStream seeds() {
     return RandomCase.seeds(30);
   }
@@ -50,7 +37,18 @@ final class PlacementIsInvisibleTest {
 
   private static String rules(RandomCase start) {
     long tickMs = start.tickNs / 1_000_000;
-    return RacedTrace.COMMON_EVENTS + RULES.formatted(tickMs * start.random.nextInt(1, 9), 15 * tickMs);
+    return RacedTrace.COMMON_EVENTS
+        + """
+      rule child per a, b {
+        var n0: int = 0
+        state start   { on x set n0 = n -> open }
+        state open    { on y if n > n0 fail "more" -> done  on y -> done  on z -> closing
+                        after %2$dms -> done }
+        state closing { on y fail "after" -> done  on z -> open  after %1$dms fail "open" -> done } }
+      rule own per b {
+        state start { on x -> open }
+        state open  { on y -> done  after %1$dms fail "late" -> done } }
+      """.formatted(tickMs * start.random.nextInt(1, 9), 15 * tickMs);
   }
 
   private static RacingShards shards(Program program, RacedTrace trace, Damaged damaged) {
