@@ -48,9 +48,6 @@ final class RingPage {
   final int bytes;
   final int capacity;
 
-  /** Pages are made in order of this. */
-  final long serial;
-
   /** For each timed stamp: the least time here, the greatest, and the least from here on. */
   private final long[] boundsNs;
 
@@ -72,6 +69,9 @@ final class RingPage {
   /** What {@link RingPages#clock} was when the last row was added. */
   long filledAt;
 
+  /** How many pages there had been when this one was made, or one of its rows last changed. */
+  long usedAt;
+
   boolean isDropped;
 
   /** Of the rows that have not ended, if they have been {@linkplain #sums asked for}. */
@@ -86,7 +86,7 @@ final class RingPage {
     this.ring = ring;
     this.id = id;
     this.rowBytes = ring.rowBytes;
-    this.serial = serial;
+    this.usedAt = serial;
     this.bytes = bytes;
     // Comparing a key may read a word past it.
     this.capacity = (bytes - 2 * Long.BYTES) / (ring.rowBytes + filterBytes);
