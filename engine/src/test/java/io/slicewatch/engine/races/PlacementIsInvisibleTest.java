@@ -39,16 +39,17 @@ final class PlacementIsInvisibleTest {
     long tickMs = start.tickNs / 1_000_000;
     return RacedTrace.COMMON_EVENTS
         + """
-      rule child per a, b {
-        var n0: int = 0
-        state start   { on x set n0 = n -> open }
-        state open    { on y if n > n0 fail "more" -> done  on y -> done  on z -> closing
-                        after %2$dms -> done }
-        state closing { on y fail "after" -> done  on z -> open  after %1$dms fail "open" -> done } }
-      rule own per b {
-        state start { on x -> open }
-        state open  { on y -> done  after %1$dms fail "late" -> done } }
-      """.formatted(tickMs * start.random.nextInt(1, 9), 15 * tickMs);
+        rule child per a, b {
+          var n0: int = 0
+          state start   { on x set n0 = n -> open }
+          state open    { on y if n > n0 fail "more" -> done  on y -> done  on z -> closing
+                          after %2$dms -> done }
+          state closing { on y fail "after" -> done  on z -> open  after %1$dms fail "open" -> done } }
+        rule own per b {
+          state start { on x -> open }
+          state open  { on y -> done  after %1$dms fail "late" -> done } }
+        """
+            .formatted(tickMs * start.random.nextInt(1, 9), 15 * tickMs);
   }
 
   private static RacingShards shards(Program program, RacedTrace trace, Damaged damaged) {
