@@ -4,7 +4,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.*;
 import io.slicewatch.rules.program.Program;
-import java.util.List;
+import java.util.*;
 
 /** The shard's side of LaneStages. It keeps no rows: each match steps a row of its usual shape. */
 public final class ShardStages {
@@ -16,6 +16,7 @@ public final class ShardStages {
   final RowShape[] shapeByEntrance;
   final RowShape[] openedByFamily;
   final boolean[] opens;
+  final long[] parted = new long[1 << 16];
   BatchMatches matches;
 
   public ShardStages(Program program, List<PositionRange> ranges) {
@@ -26,7 +27,7 @@ public final class ShardStages {
     opens = new boolean[families.entranceCount()];
     for (int id = 0; id < opens.length; id++) {
       Entrance entrance = families.entrance(id);
-      opens[id] = entrance.type == program.latestType("hold").index();
+      opens[id] = program.type(entrance.type).name().startsWith("hold");
       shapeByEntrance[id] = openedByFamily[entrance.family.id] = entrance.family.empty;
     }
   }
@@ -40,9 +41,26 @@ public final class ShardStages {
   public void step() {
     BatchMatches matches = this.matches;
     RowImage row = new RowImage();
-    for (int match = 0; match < matches.count; match++) {
-      Entrance entrance = families.entrance(matches.entrances[match]);
-      if (entrance.isReader()) continue;
+    for (int from = 0, to; from < matches.count; from = to) {
+      Entrance entrance = families.entrance((int) (parted[from] >>> 32));
+      for (to = from; to < matches.count && parted[to] >>> 32 == entrance.id; ) to++;
+      if (!entrance.isReader()) step(matches, entrance, row, from, to);
+    }
+  }
+
+  /** Puts each entrance's matches together, as the sieve does so that their branches can be predicted. */
+  public void part() {
+    for (int match = 0; match < matches.count; match++) parted[match] = (long) matches.entrances[match] << 32 | match;
+    Arrays.sort(parted, 0, matches.count);
+  }
+
+  public void forgetMoves(Program program) {
+    families.setProgram(program);
+  }
+
+  void step(BatchMatches matches, Entrance entrance, RowImage row, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int match = (int) parted[i];
       RowShape opened = openedByFamily[entrance.family.id];
       row.shape = opens[entrance.id] && (opened.timed != 0 || opened.members == 0) ? entrance.family.empty : opened;
       row.words[2] = row.words[4] = 1 << 20;

@@ -30,6 +30,7 @@ public final class Entrance {
   private EventType eventType;
   private long members;
   private long steadyMembers;
+  private long steadyOpeners;
 
   Entrance(int id, RuleFamily family, int slot, Route route) {
     this.id = id;
@@ -46,6 +47,7 @@ public final class Entrance {
     connections.clear();
     members = 0;
     steadyMembers = 0;
+    steadyOpeners = 0;
     steadyFromNs = 0;
   }
 
@@ -55,6 +57,8 @@ public final class Entrance {
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
+    boolean opens = isWhole && route.rule().drainFromNs() == Long.MAX_VALUE;
+    steadyOpeners |= opens ? steadyMembers & 1L << member : 0;
     for (long changeNs : new long[] {route.fromNs(), route.untilNs(), route.rule().drainFromNs()}) {
       steadyFromNs = changeNs == Long.MAX_VALUE ? steadyFromNs : Math.max(steadyFromNs, changeNs);
     }
@@ -85,6 +89,11 @@ public final class Entrance {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
   }
 
+  /** From this time on, every accepted event applies to some member. */
+  public long openFromNs() {
+    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
+  }
+
   private long membersEarlier(long timeNs) {
     long applying = 0;
     for (Connection each : connections) {
@@ -95,6 +104,10 @@ public final class Entrance {
 
   /** Those of them that make fresh instances then. */
   long openersAt(long timeNs) {
+    return timeNs >= steadyFromNs ? steadyOpeners : openersEarlier(timeNs);
+  }
+
+  private long openersEarlier(long timeNs) {
     long openers = 0;
     for (Connection each : connections) {
       openers |= timeNs < each.route.rule().drainFromNs() ? 1L << each.member : 0;
