@@ -48,6 +48,7 @@ final class PaymentLanes implements RacingPayments.Sender {
   private final long[] offsetsNs = new long[SOURCES];
   private final long[] lastNs = new long[SOURCES];
   private final long[] sequences = new long[SOURCES];
+  private final boolean[] namesAccount = new boolean[RacingPayments.TYPES.size()];
   private final byte[] account = "acct_00000000000000".getBytes(StandardCharsets.UTF_8);
   private final byte[] hold =
       "00000000-0000-0000-0000-000000000000".getBytes(StandardCharsets.UTF_8);
@@ -62,6 +63,9 @@ final class PaymentLanes implements RacingPayments.Sender {
     this.shards = ranges.size();
     this.types =
         RacingPayments.TYPES.stream().mapToInt(t -> program.latestType(t).index()).toArray();
+    for (int type = 0; type < types.length; type++) {
+      namesAccount[type] = program.type(types[type]).schema().indexOf("account") >= 0;
+    }
     for (int input = 0; input < routers.length; input++) {
       SourceNames names = new SourceNames();
       for (int source = input; source < SOURCES; source += routers.length) {
@@ -94,7 +98,10 @@ final class PaymentLanes implements RacingPayments.Sender {
     long timeNs = Math.max(Math.max(stampNs, lastNs[source]), tagNs + 1);
     lastNs[source] = timeNs;
     boolean isLost = flaws.lostShare > 0 && random.nextDouble() < flaws.lostShare;
-    int end = Keys.pack(spell(account, 5, mix(~accountId), 'g'), 0, account.length, fields, 0);
+    int end = 0;
+    if (namesAccount[type]) {
+      end = Keys.pack(spell(account, 5, mix(~accountId), 'g'), 0, account.length, fields, 0);
+    }
     if (type <= RELEASE) {
       end = Keys.pack(spell(hold, 0, mix(holdId), 'a'), 0, hold.length, fields, end);
     }

@@ -51,6 +51,8 @@ public final class SieveComparison {
     LAGGING,
     /** The hot account closes as the timing starts. */
     FAN_OUT,
+    /** Captures and releases name only the hold, and there is no running total. */
+    HOLD_ONLY,
     /** 45 more rules on the holds. */
     FIFTY_RULES
   }
@@ -132,6 +134,9 @@ public final class SieveComparison {
             .mapToObj(Traffic.WITHIN_TOLERANCE::formatted)
             .collect(Collectors.joining());
     String rules = Traffic.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
+    if (variant == Variant.HOLD_ONLY) {
+      rules = Traffic.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
+    }
     this.variant = variant;
     this.program =
         Program.of(List.of(AppliedRules.always(RuleSet.compile(rules)).placingByOwnKey(true)), 0);

@@ -85,9 +85,12 @@ public final class BindingMap {
     return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
   }
 
-  /** Whether a binding with this mask and hash is here. It is wrong once in billions. */
-  public boolean mayHave(int mask, int keysHash) {
-    return slots != null && slots.first(0, hash(mask, keysHash)) != Slots.NONE;
+  /** See {@link io.slicewatch.engine.KeptBindings}. It is wrong once in billions. */
+  public boolean mayHave(int mask, int keysHash, boolean orLarger) {
+    int part = orLarger ? indexOf(mask) + 1 : 0;
+    return slots != null
+        && (slots.first(0, hash(mask, keysHash)) != Slots.NONE
+            || (orLarger && (part == 0 ? size() > 0 : slots.first(part, hash(mask, keysHash)) != Slots.NONE)));
   }
 
   int partCount() {

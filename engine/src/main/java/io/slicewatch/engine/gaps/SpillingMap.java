@@ -90,8 +90,8 @@ public final class SpillingMap {
         || (archived > 0 && (archivedParts > 0 || archive.mayHave(hash(mask, keysHash))));
   }
 
-  public boolean mayHave(int mask, int keysHash) {
-    return near.mayHave(mask, keysHash) || (archived > 0 && mayConcern(mask, keysHash));
+  public boolean mayHave(int mask, int keysHash, boolean orLarger) {
+    return near.mayHave(mask, keysHash, orLarger) || (archived > 0 && (mayConcern(mask, keysHash) || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
   }
 
   public boolean has(Binding binding) {

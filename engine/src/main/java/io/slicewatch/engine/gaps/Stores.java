@@ -67,9 +67,9 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     int fullMask = cases.shape().version.fullMask();
     return cases.table.size() == 0 && !cases.marks.hasAny()
         ? null
-        : (mask, hash) ->
-            cases.table.mayHave(mask, hash)
-                || (mask == fullMask && cases.marks.map().mayHave(mask, hash));
+        : (mask, hash, orLarger) ->
+            cases.table.mayHave(mask, hash, orLarger)
+                || ((mask == fullMask || orLarger) && cases.marks.map().mayHave(mask, hash, orLarger));
   }
 
   /** Sends some cases and marks to disk. */

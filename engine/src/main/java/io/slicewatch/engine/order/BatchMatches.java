@@ -186,6 +186,11 @@ public final class BatchMatches {
     return (int) (details[match * WORDS + WIDE] >>> Integer.SIZE);
   }
 
+  /** Whether its wide keys are more than its keys. */
+  public boolean hasWideKeys(int match) {
+    return wideKeyLength(match) != keyLength(match);
+  }
+
   public int wideKeyAt(int match) {
     return keyAt(match) - ((int) details[match * WORDS + WIDE] >>> KEY_LENGTH_SHIFT);
   }

@@ -28,6 +28,7 @@ public final class Entrance {
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
   private EventType eventType;
+  private boolean isWide;
   private long members;
   private long steadyMembers;
   private long steadyOpeners;
@@ -37,7 +38,10 @@ public final class Entrance {
     this.family = family;
     this.slot = slot;
     this.type = route.type().index();
-    this.isWhole = route.mask() == route.rule().fullMask();
+    this.isWhole =
+        route.rule().fullMask() == family.fullMask()
+            ? route.mask() == family.fullMask()
+            : (route.mask() >>> family.ownParameter() & 1) != 0;
     this.mask = isWhole ? family.fullMask() : route.mask();
     this.anyRoute = route;
     this.eventType = route.type();
@@ -45,6 +49,7 @@ public final class Entrance {
 
   void disconnect() {
     connections.clear();
+    isWide = false;
     members = 0;
     steadyMembers = 0;
     steadyOpeners = 0;
@@ -53,7 +58,9 @@ public final class Entrance {
 
   void connect(int member, Route route) {
     connections.add(new Connection(member, route));
-    anyRoute = isWide() && (family.wide >>> member & 1) == 0 ? anyRoute : route;
+    boolean hasWideKeys = (family.wide >>> member & 1) != 0 && route.mask() != 1 << family.ownParameter();
+    anyRoute = isWide && !hasWideKeys ? anyRoute : route;
+    isWide |= hasWideKeys;
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
@@ -64,14 +71,14 @@ public final class Entrance {
     }
   }
 
-  /** Whether its events bind every parameter. Any other is a parent's event. */
+  /** Whether its events bind the family's keys. Any other is a parent's event. */
   public boolean isWhole() {
     return isWhole;
   }
 
-  /** Whether it reaches a {@linkplain RuleFamily#wide wide} member. */
+  /** Whether it reaches a {@linkplain RuleFamily#wide wide} member with other keys than the family's. */
   public boolean isWide() {
-    return (members & family.wide) != 0;
+    return isWide;
   }
 
   /** Whether its events change no instance of any member, and so are spread over positions. */

@@ -26,9 +26,9 @@ record FamilyEvent(String event, List<String> keyFields, boolean isReader) {
         .toList();
   }
 
-  /** Returns a whole event as a rule per one of its parameters has it, and any other as it is. */
+  /** Returns this as a rule per one of its parameters has it, if it binds that one. */
   FamilyEvent narrowedTo(int parameter) {
-    return keyFields.contains("")
+    return keyFields.get(parameter).isEmpty()
         ? this
         : new FamilyEvent(event, List.of(keyFields.get(parameter)), isReader);
   }

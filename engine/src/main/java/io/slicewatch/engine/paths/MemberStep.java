@@ -74,7 +74,7 @@ final class MemberStep {
 
     int watchedState = stored == null ? Glimpse.ABSENT : stored.state();
     boolean isWatched =
-        entrance.isWhole()
+        route.isLevel()
             && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
     this.choiceOfNoLine = isWatched ? REFUSED : 0;
     this.choiceByLineNumber = new int[lines.length == 0 ? 0 : lines[lines.length - 1].number() + 1];

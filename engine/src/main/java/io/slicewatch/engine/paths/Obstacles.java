@@ -9,6 +9,7 @@ import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,11 +65,12 @@ public final class Obstacles {
    * Lists the steps that the sieve leaves to the engine in a rule that it otherwise takes, each
    * with its reason. Those that fail are left out, since only the engine gives verdicts.
    */
-  public static List<String> ofSteps(Rule rule) {
+  public static List<String> ofSteps(RuleFamily family, int member) {
+    Rule rule = family.rule(member).written();
     Set<String> steps = new LinkedHashSet<>();
     for (Trigger trigger : rule.triggers()) {
       int lacking = rule.fullMask() & ~rule.mask(trigger);
-      if (lacking != 0) {
+      if (Arrays.stream(family.parentMasks()).anyMatch(mask -> mask == rule.mask(trigger)) && lacking != 0) {
         String keys = String.join(" or ", rule.parameters(lacking));
         steps.add("%s, since it names no %s".formatted(trigger.event(), keys));
       }

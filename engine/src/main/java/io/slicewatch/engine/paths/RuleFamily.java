@@ -44,6 +44,12 @@ public final class RuleFamily {
   /** The wide members. Only this class changes it. */
   public long wide;
 
+  /**
+   * Those of them with an event that binds only the family's key, and so steps all their instances
+   * with that key. The rings may have one of those only while the engine has nothing on the others.
+   */
+  public long steppedByOwnKey;
+
   private final int fullMask;
   private final Layout layout;
 
@@ -80,8 +86,13 @@ public final class RuleFamily {
         .toArray();
   }
 
+  private static int[] parentsOfWide(RuleVersion rule) {
+    int own = 1 << rule.layout().ownParameter();
+    return Arrays.stream(parentMasks(rule)).filter(mask -> mask != own).toArray();
+  }
+
   /**
-   * The masks of the events that lack a key, in the parameters of the wide members if there are
+   * The masks of the events that lack one of the family's keys, in the parameters of the wide members if there are
    * any. They change only when the first of those joins. The caller must not change the array.
    */
   public int[] parentMasks() {
@@ -124,7 +135,7 @@ public final class RuleFamily {
     }
     return rule.fullMask() == wideMask()
         && rule.layout().ownParameter() == ownParameter()
-        && Arrays.equals(parentMasks(rule), parentMasks)
+        && Arrays.equals(parentsOfWide(rule), parentMasks)
         && agree(wideEvents, FamilyEvent.of(rule));
   }
 
@@ -158,7 +169,8 @@ public final class RuleFamily {
     if (rule.fullMask() != fullMask) {
       wide |= 1L << member;
       wideEvents.addAll(FamilyEvent.of(rule));
-      parentMasks = parentMasks(rule);
+      parentMasks = parentsOfWide(rule);
+      steppedByOwnKey |= parentMasks.length < parentMasks(rule).length ? 1L << member : 0;
     }
     return member;
   }

@@ -3,6 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.Sources;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +27,19 @@ public final class RaceTerms {
     BusyParents busy = races.busy;
     return races.raced.size() + races.picked.size() + busy.size() == 0
         ? null
-        : (mask, hash) ->
-            races.raced.mayHave(mask, hash)
-                || races.picked.mayHave(mask, hash)
-                || busy.parents.mayHave(mask, hash)
-                || busy.marks.mayHave(mask, hash);
+        : (mask, hash, orLarger) ->
+            races.raced.mayHave(mask, hash, orLarger)
+                || races.picked.mayHave(mask, hash, orLarger)
+                || busy.parents.mayHave(mask, hash, false)
+                || busy.marks.mayHave(mask, hash, orLarger);
   }
 
-  /** The pairs whose order can matter, among the triggers of a whole binding's events. */
+  /** The pairs whose order can matter, among the triggers of one row's events. */
   public List<int[]> rivals(int[] triggers) {
-    return ChainKinds.contest(races, races.rule().fullMask(), triggers).pairs();
+    return Arrays.stream(races.masks())
+        .boxed()
+        .flatMap(mask -> ChainKinds.contest(races, mask, triggers).pairs().stream())
+        .toList();
   }
 
   /** Whether two triggers can start the same timer. See {@link TimerStarts}. */

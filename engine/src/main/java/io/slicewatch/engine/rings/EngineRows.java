@@ -6,8 +6,8 @@ import io.slicewatch.engine.memory.HashIndex;
 public interface EngineRows {
   boolean hasAny(int rule);
 
-  /** Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys. */
-  HashIndex index(int rule);
+  /** Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys in a mask that one of its events binds. */
+  HashIndex index(int rule, int mask);
 
   /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */
   boolean mayHave(int rule, int hash);

@@ -429,8 +429,13 @@ public final class RingStore {
   }
 
   /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
-  public void markEngineRows(int rule, int[] hashes, int count, boolean[] marks) {
-    fetcher.mark(engineRows.index(rule), hashes, count, marks);
+  public void markEngineRows(int rule, int mask, int[] hashes, int count, boolean[] marks) {
+    fetcher.mark(engineRows.index(rule, mask), hashes, count, marks);
+  }
+
+  /** Does the same for one hash. */
+  public boolean engineMayHaveRows(int rule, int mask, int hash) {
+    return engineRows.index(rule, mask).mayHave(hash);
   }
 
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
@@ -448,11 +453,22 @@ public final class RingStore {
    */
   public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
     boolean isTaken =
-        engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
+        !hasSiblings(rule, key, at, length) && engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
     if (isTaken) {
       engineRows.remove(rule, key, at);
     }
     return isTaken;
+  }
+
+  /** See {@link RuleFamily#steppedByOwnKey}. */
+  private boolean hasSiblings(int rule, byte[] key, int at, int length) {
+    RuleFamily family = requireNonNull(families.of(rule));
+    List<Instance> all = new ArrayList<>();
+    if ((family.steppedByOwnKey >>> families.member(rule) & 1) != 0) {
+      Binding whole = new Binding(family.wideMask(), Arrays.copyOfRange(key, at, at + length));
+      engine.forEachContaining(rule, whole.project(1 << family.ownParameter()), all::add);
+    }
+    return all.size() > 1;
   }
 
   /** Adds an instance to its keys' row, unless it fits no shape. */

@@ -38,8 +38,14 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
-  public HashIndex index(int rule) {
-    return engine.run(rule).tables[0].index;
+  public HashIndex index(int rule, int mask) {
+    Table table = engine.run(rule).tables[0];
+    for (Kin kin : table.kins) {
+      if (kin.mask == mask) {
+        return kin.index;
+      }
+    }
+    return table.index;
   }
 
   @Override

@@ -27,8 +27,14 @@ final class FamilyTerms {
 
   private static final class Member {
     final int rule;
-    final int fullMask;
     final boolean isWide;
+
+    /** Whether the engine is asked about all bindings with the family's key, in place of one. */
+    final boolean isAskedByOwnKey;
+
+    /** The mask of the keys that it is asked by. */
+    final int mask;
+
     final int[] parentMasks;
     final RaceTerms races;
     Interest interest = Interest.IDLE;
@@ -38,33 +44,35 @@ final class FamilyTerms {
 
     Member(RuleFamily family, int index, Engine engine) {
       this.rule = family.rule(index).index();
-      this.fullMask = family.rule(index).fullMask();
+      this.isAskedByOwnKey = (family.steppedByOwnKey >>> index & 1) != 0;
+      this.mask = isAskedByOwnKey ? 1 << family.ownParameter() : family.rule(index).fullMask();
       this.isWide = (family.wide >>> index & 1) != 0;
       this.parentMasks = isWide || family.wide == 0 ? family.parentMasks() : new int[0];
       this.races = new RaceTerms(engine.races(), rule);
     }
 
     int hash(BatchMatches batch, int match) {
-      return isWide ? batch.wideHash(match) : (int) batch.hashes[match];
+      return isWide && !isAskedByOwnKey ? batch.wideHash(match) : (int) batch.hashes[match];
     }
 
     /** Whether the engine keeps more than a row about a match's binding, or about its parent. */
     boolean keeps(BatchMatches batch, int match) {
-      boolean keeps = keeps(fullMask, hash(batch, match));
+      boolean keeps = keeps(mask, hash(batch, match));
       for (int i = 0; (raced != null || doubted != null) && i < parentMasks.length; i++) {
         keeps |= keeps(parentMasks[i], batch.parentHash(match, i));
       }
       return keeps;
     }
 
-    private boolean keeps(int mask, int hash) {
-      return (raced != null && raced.mayHave(mask, hash))
-          || (doubted != null && doubted.mayHave(mask, hash));
+    private boolean keeps(int keys, int hash) {
+      boolean orLarger = isAskedByOwnKey && keys == mask;
+      return (raced != null && raced.mayHave(keys, hash, orLarger))
+          || (doubted != null && doubted.mayHave(keys, hash, orLarger));
     }
 
-    void markKept(int mask, int[] hashes, int count, boolean[] marks) {
+    void markKept(int keys, int[] hashes, int count, boolean[] marks) {
       for (int i = 0; i < count; i++) {
-        marks[i] |= keeps(mask, hashes[i]);
+        marks[i] |= keeps(keys, hashes[i]);
       }
     }
   }
@@ -236,10 +244,12 @@ final class FamilyTerms {
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
       int at = member.isWide ? batch.wideKeyAt(match) : batch.keyAt(match);
+      int hash = member.hash(batch, match);
       boolean hasRow =
           member.hasEngineRows
-              && rings.engineHasRow(
-                  member.rule, member.hash(batch, match), batch.keyBytes(match), at);
+              && (member.isAskedByOwnKey
+                  ? rings.engineMayHaveRows(member.rule, member.mask, hash)
+                  : rings.engineHasRow(member.rule, hash, batch.keyBytes(match), at));
       found |= hasRow || member.keeps(batch, match) ? Long.lowestOneBit(rest) : 0;
     }
     return found;
@@ -249,12 +259,12 @@ final class FamilyTerms {
   void markHeld(long some, MatchWindow window, int[] heads, int count, boolean[] marks) {
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
-      int[] hashes = window.keyHashes(heads, count, member.isWide);
+      int[] hashes = window.keyHashes(heads, count, member.isWide && !member.isAskedByOwnKey);
       if (member.hasEngineRows) {
-        rings.markEngineRows(member.rule, hashes, count, marks);
+        rings.markEngineRows(member.rule, member.mask, hashes, count, marks);
       }
       if (member.raced != null || member.doubted != null) {
-        member.markKept(member.fullMask, hashes, count, marks);
+        member.markKept(member.mask, hashes, count, marks);
         for (int i = 0; i < member.parentMasks.length; i++) {
           member.markKept(
               member.parentMasks[i], window.parentHashes(heads, count, i), count, marks);
@@ -276,7 +286,7 @@ final class FamilyTerms {
   /** Moves a member's instance for a match from the engine, unless that keeps more about it. */
   void takeBack(int index, BatchMatches batch, int match) {
     Member member = member(index);
-    if (!member.keeps(batch, match)) {
+    if ((!member.isWide || batch.hasWideKeys(match)) && !member.keeps(batch, match)) {
       rings.takeBack(
           member.rule,
           batch.hashes[match],

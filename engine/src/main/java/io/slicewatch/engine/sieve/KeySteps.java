@@ -104,7 +104,7 @@ final class KeySteps {
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     widest = window.widest(head, pass);
     boolean isWide = pass.entrances[window.entrances[widest]].isWide();
-    long members = terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide);
+    long members = terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide | terms.family.steppedByOwnKey);
     boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
     long eventful = terms.underBusyParent(members, window.batch(widest), window.match(widest));
     find(head, terms);
@@ -149,7 +149,7 @@ final class KeySteps {
     if (absent != 0 && (!terms.mayOpen || heldByEngine(terms, absent) != 0)) {
       return false;
     }
-    undoLog.offer(head, row);
+    undoLog.offer(head, place, row);
     hasStepped = sums.play(row, count, times);
     if (put()) {
       undoLog.keep();
@@ -164,7 +164,7 @@ final class KeySteps {
   /** Returns the wide members, if a key's events and its row are of more than one binding. */
   private long astray(FamilyTerms terms, int count, long members) {
     long wide = members & terms.family.wide;
-    if (wide == 0) {
+    if (wide == 0 || !pass.entrances[window.entrances[widest]].isWide()) {
       return 0;
     }
     window.wideKeys(widest, wideKeys);
@@ -200,12 +200,12 @@ final class KeySteps {
       handOver(head, known);
       read(terms);
     }
-    undoLog.offer(head, row);
+    undoLog.offer(head, place, row);
     for (long refused; (refused = play(terms, count, members & ~eventful)) != 0; ) {
       eventful |= refused;
       handOver(head, refused);
       read(terms);
-      undoLog.offer(head, row);
+      undoLog.offer(head, place, row);
     }
     if (put()) {
       undoLog.keep();

@@ -84,13 +84,14 @@ final class LoneKeys {
     long members = pass.applying[entrance];
     System.arraycopy(parted, from, heads, 0, count);
     gather(count);
-    if ((members & terms.children) != 0) {
+    boolean areWide = pass.entrances[entrance].isWide() && (members & terms.family.wide) != 0;
+    if (areWide || terms.family.wide == 0) {
       terms.markBusyParents(window, heads, count, isLeft);
     }
     boolean needsRows = areDue || terms.hasDue;
     if (needsRows) {
       gatherKeys(count);
-      find(terms, areDue && (members & terms.family.wide) != 0, count);
+      find(terms, areDue && areWide, count);
     }
     long lacking = areDue ? 0 : needsRows ? members & terms.family.wide : members;
     for (int i = 0; needsRows && i < count; i++) {
@@ -192,7 +193,7 @@ final class LoneKeys {
       return true;
     } else {
       run.read(i, before);
-      undoLog.offer(heads[i], before);
+      undoLog.offer(heads[i], place, before);
       undoLog.keep();
     }
     run.put(i, row);

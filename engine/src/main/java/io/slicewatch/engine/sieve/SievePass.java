@@ -164,7 +164,7 @@ final class SievePass {
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
     if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window, terms);
+      sieve.undoLog.undo(rings, window);
     }
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {

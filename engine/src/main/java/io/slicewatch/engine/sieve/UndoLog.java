@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** The rows that a pass has changed, as they were at the cut. */
 final class UndoLog {
-  /** For each row its shape's ID above its key's head, and then its words. */
+  /** For each row its shape's ID above its key's head, its place, and then its words. */
   private long[] images = new long[256];
 
   /** For each row that was not copied, its place above its key's head. */
@@ -19,16 +19,17 @@ final class UndoLog {
   private int offered;
 
   /** Copies a row that may be about to change. It counts only if it is {@linkplain #keep kept}. */
-  void offer(int head, RowImage row) {
+  void offer(int head, long place, RowImage row) {
     int words = 2 * row.shape.stamps + row.shape.numbers;
-    if (used + words >= images.length) {
-      images = Arrays.copyOf(images, 2 * (used + words));
+    if (used + words + 2 > images.length) {
+      images = Arrays.copyOf(images, 2 * (used + words + 2));
     }
     images[used] = (long) row.shape.id << Integer.SIZE | head;
+    images[used + 1] = place;
     for (int word = 0; word < words; word++) {
-      images[used + 1 + word] = row.words[word];
+      images[used + 2 + word] = row.words[word];
     }
-    offered = used + 1 + words;
+    offered = used + 2 + words;
   }
 
   void keep() {
@@ -44,13 +45,13 @@ final class UndoLog {
   }
 
   /** Puts every row back. */
-  void undo(RingStore rings, MatchWindow window, PassTerms pass) {
+  void undo(RingStore rings, MatchWindow window) {
     RowImage row = new RowImage();
-    for (int at = 0, words; at < used; at += 1 + words) {
+    for (int at = 0, words; at < used; at += 2 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
-      System.arraycopy(images, at + 1, row.words, 0, words);
-      put(rings, window, window.widest((int) images[at], pass), row);
+      System.arraycopy(images, at + 2, row.words, 0, words);
+      put(rings, window, (int) images[at], images[at + 1], row);
     }
     for (int i = 0; i < endedCount; i++) {
       int head = (int) ended[i];
@@ -58,20 +59,21 @@ final class UndoLog {
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
       }
-      put(rings, window, window.widest(head, pass), row);
+      put(rings, window, head, ended[i] >>> Integer.SIZE, row);
     }
     clear();
   }
 
-  /** A pass ends a wide part only through an event that has its keys. */
-  private static void put(RingStore rings, MatchWindow window, int position, RowImage row) {
+  /** The wide keys are read from where the row was, since no event need have them. */
+  private static void put(RingStore rings, MatchWindow window, int position, long oldPlace, RowImage row) {
     BatchMatches batch = window.batch(position);
     int match = window.match(position);
     long hash = window.hashes[position];
     byte[] key = batch.keyBytes(match);
     int length = batch.keyLength(match);
     long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
-    window.put(rings, position, place, row, new WideKeys());
+    WideKeys wide = row.shape.isWide ? rings.readWideKeys(oldPlace, new WideKeys()) : null;
+    rings.put(hash, place, key, batch.keyAt(match), length, row, wide);
   }
 
   long bytes() {

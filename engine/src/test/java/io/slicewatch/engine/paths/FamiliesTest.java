@@ -234,7 +234,7 @@ class FamiliesTest {
             }
             """);
 
-    assertThat(Obstacles.ofSteps(family.rule(0).written()))
+    assertThat(Obstacles.ofSteps(family, 0))
         .containsExactly(
             "close, since it names no id",
             "shut in a, since it reads the time, which is only known within a bound",

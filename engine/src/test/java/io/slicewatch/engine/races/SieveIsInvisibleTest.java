@@ -37,9 +37,14 @@ final class SieveIsInvisibleTest {
   private static final int EVENTS = 150;
   private static final int RULES = 4;
 
+  /** From this seed on, a child has events that name only its own key. */
+  private static final int OWN_KEY_SEEDS = 1 << 30;
+
   static IntStream seeds() {
     // Seed 240 has an event just after its key's mark has expired.
-    return IntStream.concat(RandomCase.seeds(50), IntStream.of(240));
+    return IntStream.concat(
+        IntStream.concat(RandomCase.seeds(50), IntStream.of(240)),
+        RandomCase.seeds(15).map(seed -> OWN_KEY_SEEDS + seed));
   }
 
   private static final class Trial {
@@ -51,9 +56,12 @@ final class SieveIsInvisibleTest {
     /** Whether each key {@code b} goes with one key {@code a}, as a hold does with its account. */
     private final boolean hasOneParent;
 
+    private final boolean hasOwnKeyEvents;
+
     Trial(int seed) {
       SplittableRandom random = new SplittableRandom(~seed);
-      trace = new RacedTrace(seed, EVENTS, start -> rules(start, seed % 3 != 0));
+      hasOwnKeyEvents = seed >= OWN_KEY_SEEDS;
+      trace = new RacedTrace(seed, EVENTS, start -> hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0));
       hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
@@ -88,6 +96,31 @@ final class SieveIsInvisibleTest {
       return areCommon ? text.toString() : start.writer.file(RULES);
     }
 
+    private static String ownKeyRules(RandomCase start) {
+      long tickMs = start.tickNs / 1_000_000;
+      return """
+          event x(a: key, b: key, n: int)
+          event v(b: key)
+          event w(b: key, n: int)
+          event z(a: key)
+          rule own per b {
+            state start { on x -> open }
+            state open { on w -> paid  on v -> done  after %1$dms fail "late" -> done }
+            state paid { on v if false fail "never"  after %2$dms -> done } }
+          rule child per %3$s { var held: int = 0
+            state start { on x set held = n -> open }
+            state open { on w if n > held + 1 fail "more" -> done  on w -> %4$s  on v -> done
+                         on z -> closing  after %2$dms -> done }
+            state paid { on w set held = held - n  on x -> open  on z -> done }
+            state closing { on v -> done  on w fail "after" -> done  after %1$dms fail "open" -> done } }
+          """
+          .formatted(
+              tickMs * start.random.nextInt(1, 30),
+              tickMs * start.random.nextInt(1, 60),
+              start.random.nextBoolean() ? "a, b" : "b, a",
+              start.random.nextBoolean() ? "paid" : "done");
+    }
+
     private Stamped varied(Stamped stamped, String suffix, int errorShift) {
       TraceEvent event = stamped.event();
       Map<String, Object> fields = new HashMap<>(event.fields());
@@ -96,7 +129,13 @@ final class SieveIsInvisibleTest {
           fields.put(field.name(), fields.get(field.name()) + suffix);
         }
       }
-      if (hasOneParent && fields.containsKey("a") && fields.containsKey("b")) {
+      if (hasOwnKeyEvents) {
+        Object from = fields.get(hasOneParent && fields.containsKey("b") ? "b" : "a");
+        // Most of the parents' events are for parents that have no child.
+        int parents = fields.containsKey("b") ? 2 : 7;
+        fields.computeIfPresent(
+            "a", (_, _) -> Math.floorMod(Objects.hash(from, parents == 2 ? 0 : event.timeNs()), parents) + suffix);
+      } else if (hasOneParent && fields.containsKey("a") && fields.containsKey("b")) {
         fields.put("b", fields.get("b") + "/" + fields.get("a"));
       }
       return new Stamped(
@@ -116,7 +155,7 @@ final class SieveIsInvisibleTest {
                   .replace("n > 1", "n > 2")
                   .replace("n > 9", "n > 7")
                   .replace("ms ", "0ms ")
-              : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
+              : hasOwnKeyEvents ? ownKeyRules(given) : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
       RuleSet edited = RuleSet.compile(text);
       long atNs = trace.stamped.get(random.nextInt(EVENTS)).timeNs();
       Set<String> seen = random.nextBoolean() ? edited.events().keySet() : Set.of();
@@ -194,10 +233,11 @@ final class SieveIsInvisibleTest {
         Stream.of(new RaceTerms(engine.races(), rule).kept(), engine.gaps().kept(rule))
             .filter(Objects::nonNull)
             .toList();
+    int own = engine.program().rule(rule).layout().ownParameter();
     return IntStream.rangeClosed(1, binding.mask())
         .anyMatch(mask -> {
           int hash = binding.project(mask).hash(engine.program());
-          return keepers.stream().anyMatch(kept -> kept.mayHave(mask, hash));
+          return keepers.stream().anyMatch(kept -> kept.mayHave(mask, hash, own >= 0 && mask == 1 << own));
         });
   }
 

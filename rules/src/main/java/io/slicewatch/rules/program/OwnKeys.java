@@ -37,7 +37,7 @@ final class OwnKeys {
       int bit = 1 << parameter;
       if (rule.triggers().stream()
               .mapToInt(rule::mask)
-              .allMatch(mask -> mask == rule.fullMask() || (mask & bit) == 0)
+              .allMatch(mask -> mask == rule.fullMask() || mask == bit || (mask & bit) == 0)
           && openings(rule, parameter).stream().anyMatch(ofSingleKeys::contains)) {
         return parameter;
       }
