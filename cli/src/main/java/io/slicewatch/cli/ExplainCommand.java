@@ -97,7 +97,8 @@ final class ExplainCommand implements Callable<Integer> {
     lines.add(
         "The sieve can take its steps that do not fail"
             + (others == 0 ? "" : ", in one row with " + company));
-    Obstacles.ofSteps(family, families.member(version.index())).forEach(step -> lines.add("The engine takes " + step));
+    Obstacles.ofSteps(family, families.member(version.index()))
+        .forEach(step -> lines.add("The engine takes " + step));
     return lines;
   }
 

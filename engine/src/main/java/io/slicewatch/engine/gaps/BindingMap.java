@@ -90,7 +90,10 @@ public final class BindingMap {
     int part = orLarger ? indexOf(mask) + 1 : 0;
     return slots != null
         && (slots.first(0, hash(mask, keysHash)) != Slots.NONE
-            || (orLarger && (part == 0 ? size() > 0 : slots.first(part, hash(mask, keysHash)) != Slots.NONE)));
+            || (orLarger
+                && (part == 0
+                    ? size() > 0
+                    : slots.first(part, hash(mask, keysHash)) != Slots.NONE)));
   }
 
   int partCount() {

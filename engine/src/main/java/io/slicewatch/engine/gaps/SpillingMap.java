@@ -91,7 +91,10 @@ public final class SpillingMap {
   }
 
   public boolean mayHave(int mask, int keysHash, boolean orLarger) {
-    return near.mayHave(mask, keysHash, orLarger) || (archived > 0 && (mayConcern(mask, keysHash) || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
+    return near.mayHave(mask, keysHash, orLarger)
+        || (archived > 0
+            && (mayConcern(mask, keysHash)
+                || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
   }
 
   public boolean has(Binding binding) {

@@ -69,7 +69,8 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
         ? null
         : (mask, hash, orLarger) ->
             cases.table.mayHave(mask, hash, orLarger)
-                || ((mask == fullMask || orLarger) && cases.marks.map().mayHave(mask, hash, orLarger));
+                || ((mask == fullMask || orLarger)
+                    && cases.marks.map().mayHave(mask, hash, orLarger));
   }
 
   /** Sends some cases and marks to disk. */

@@ -58,7 +58,8 @@ public final class Entrance {
 
   void connect(int member, Route route) {
     connections.add(new Connection(member, route));
-    boolean hasWideKeys = (family.wide >>> member & 1) != 0 && route.mask() != 1 << family.ownParameter();
+    boolean hasWideKeys =
+        (family.wide >>> member & 1) != 0 && route.mask() != 1 << family.ownParameter();
     anyRoute = isWide && !hasWideKeys ? anyRoute : route;
     isWide |= hasWideKeys;
     eventType = route.type();
@@ -76,7 +77,10 @@ public final class Entrance {
     return isWhole;
   }
 
-  /** Whether it reaches a {@linkplain RuleFamily#wide wide} member with other keys than the family's. */
+  /**
+   * Whether it reaches a {@linkplain RuleFamily#wide wide} member with other keys than the
+   * family's.
+   */
   public boolean isWide() {
     return isWide;
   }

@@ -74,8 +74,7 @@ final class MemberStep {
 
     int watchedState = stored == null ? Glimpse.ABSENT : stored.state();
     boolean isWatched =
-        route.isLevel()
-            && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
+        route.isLevel() && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
     this.choiceOfNoLine = isWatched ? REFUSED : 0;
     this.choiceByLineNumber = new int[lines.length == 0 ? 0 : lines[lines.length - 1].number() + 1];
     TreeSet<Integer> read = new TreeSet<>();

@@ -70,7 +70,8 @@ public final class Obstacles {
     Set<String> steps = new LinkedHashSet<>();
     for (Trigger trigger : rule.triggers()) {
       int lacking = rule.fullMask() & ~rule.mask(trigger);
-      if (Arrays.stream(family.parentMasks()).anyMatch(mask -> mask == rule.mask(trigger)) && lacking != 0) {
+      if (Arrays.stream(family.parentMasks()).anyMatch(mask -> mask == rule.mask(trigger))
+          && lacking != 0) {
         String keys = String.join(" or ", rule.parameters(lacking));
         steps.add("%s, since it names no %s".formatted(trigger.event(), keys));
       }

@@ -92,8 +92,9 @@ public final class RuleFamily {
   }
 
   /**
-   * The masks of the events that lack one of the family's keys, in the parameters of the wide members if there are
-   * any. They change only when the first of those joins. The caller must not change the array.
+   * The masks of the events that lack one of the family's keys, in the parameters of the wide
+   * members if there are any. They change only when the first of those joins. The caller must not
+   * change the array.
    */
   public int[] parentMasks() {
     return parentMasks;

@@ -6,7 +6,10 @@ import io.slicewatch.engine.memory.HashIndex;
 public interface EngineRows {
   boolean hasAny(int rule);
 
-  /** Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys in a mask that one of its events binds. */
+  /**
+   * Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys in a mask
+   * that one of its events binds.
+   */
   HashIndex index(int rule, int mask);
 
   /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */

@@ -453,7 +453,9 @@ public final class RingStore {
    */
   public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
     boolean isTaken =
-        !hasSiblings(rule, key, at, length) && engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
+        !hasSiblings(rule, key, at, length)
+            && engineRows.read(rule, key, at, instance)
+            && add(instance, hash, key, at, length);
     if (isTaken) {
       engineRows.remove(rule, key, at);
     }

@@ -104,7 +104,8 @@ final class KeySteps {
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     widest = window.widest(head, pass);
     boolean isWide = pass.entrances[window.entrances[widest]].isWide();
-    long members = terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide | terms.family.steppedByOwnKey);
+    long members =
+        terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide | terms.family.steppedByOwnKey);
     boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
     long eventful = terms.underBusyParent(members, window.batch(widest), window.match(widest));
     find(head, terms);

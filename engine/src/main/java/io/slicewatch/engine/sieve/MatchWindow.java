@@ -334,7 +334,8 @@ final class MatchWindow {
     BatchMatches batch = batch(position);
     int match = match(position);
     byte[] key = batch.keyBytes(match);
-    WideKeys wide = row.shape.isWide && batch.hasWideKeys(match) ? wideKeys(position, scratch) : null;
+    WideKeys wide =
+        row.shape.isWide && batch.hasWideKeys(match) ? wideKeys(position, scratch) : null;
     rings.put(hashes[position], place, key, batch.keyAt(match), batch.keyLength(match), row, wide);
   }
 

@@ -65,7 +65,8 @@ final class UndoLog {
   }
 
   /** The wide keys are read from where the row was, since no event need have them. */
-  private static void put(RingStore rings, MatchWindow window, int position, long oldPlace, RowImage row) {
+  private static void put(
+      RingStore rings, MatchWindow window, int position, long oldPlace, RowImage row) {
     BatchMatches batch = window.batch(position);
     int match = window.match(position);
     long hash = window.hashes[position];

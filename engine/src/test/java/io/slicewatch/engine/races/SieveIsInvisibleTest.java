@@ -61,7 +61,11 @@ final class SieveIsInvisibleTest {
     Trial(int seed) {
       SplittableRandom random = new SplittableRandom(~seed);
       hasOwnKeyEvents = seed >= OWN_KEY_SEEDS;
-      trace = new RacedTrace(seed, EVENTS, start -> hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0));
+      trace =
+          new RacedTrace(
+              seed,
+              EVENTS,
+              start -> hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0));
       hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
@@ -99,21 +103,21 @@ final class SieveIsInvisibleTest {
     private static String ownKeyRules(RandomCase start) {
       long tickMs = start.tickNs / 1_000_000;
       return """
-          event x(a: key, b: key, n: int)
-          event v(b: key)
-          event w(b: key, n: int)
-          event z(a: key)
-          rule own per b {
-            state start { on x -> open }
-            state open { on w -> paid  on v -> done  after %1$dms fail "late" -> done }
-            state paid { on v if false fail "never"  after %2$dms -> done } }
-          rule child per %3$s { var held: int = 0
-            state start { on x set held = n -> open }
-            state open { on w if n > held + 1 fail "more" -> done  on w -> %4$s  on v -> done
-                         on z -> closing  after %2$dms -> done }
-            state paid { on w set held = held - n  on x -> open  on z -> done }
-            state closing { on v -> done  on w fail "after" -> done  after %1$dms fail "open" -> done } }
-          """
+      event x(a: key, b: key, n: int)
+      event v(b: key)
+      event w(b: key, n: int)
+      event z(a: key)
+      rule own per b {
+        state start { on x -> open }
+        state open { on w -> paid  on v -> done  after %1$dms fail "late" -> done }
+        state paid { on v if false fail "never"  after %2$dms -> done } }
+      rule child per %3$s { var held: int = 0
+        state start { on x set held = n -> open }
+        state open { on w if n > held + 1 fail "more" -> done  on w -> %4$s  on v -> done
+                     on z -> closing  after %2$dms -> done }
+        state paid { on w set held = held - n  on x -> open  on z -> done }
+        state closing { on v -> done  on w fail "after" -> done  after %1$dms fail "open" -> done } }
+      """
           .formatted(
               tickMs * start.random.nextInt(1, 30),
               tickMs * start.random.nextInt(1, 60),
@@ -134,7 +138,10 @@ final class SieveIsInvisibleTest {
         // Most of the parents' events are for parents that have no child.
         int parents = fields.containsKey("b") ? 2 : 7;
         fields.computeIfPresent(
-            "a", (_, _) -> Math.floorMod(Objects.hash(from, parents == 2 ? 0 : event.timeNs()), parents) + suffix);
+            "a",
+            (_, _) ->
+                Math.floorMod(Objects.hash(from, parents == 2 ? 0 : event.timeNs()), parents)
+                    + suffix);
       } else if (hasOneParent && fields.containsKey("a") && fields.containsKey("b")) {
         fields.put("b", fields.get("b") + "/" + fields.get("a"));
       }
@@ -155,7 +162,9 @@ final class SieveIsInvisibleTest {
                   .replace("n > 1", "n > 2")
                   .replace("n > 9", "n > 7")
                   .replace("ms ", "0ms ")
-              : hasOwnKeyEvents ? ownKeyRules(given) : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
+              : hasOwnKeyEvents
+                  ? ownKeyRules(given)
+                  : rules(given, given.text.startsWith(RacedTrace.COMMON_EVENTS));
       RuleSet edited = RuleSet.compile(text);
       long atNs = trace.stamped.get(random.nextInt(EVENTS)).timeNs();
       Set<String> seen = random.nextBoolean() ? edited.events().keySet() : Set.of();
@@ -237,7 +246,8 @@ final class SieveIsInvisibleTest {
     return IntStream.rangeClosed(1, binding.mask())
         .anyMatch(mask -> {
           int hash = binding.project(mask).hash(engine.program());
-          return keepers.stream().anyMatch(kept -> kept.mayHave(mask, hash, own >= 0 && mask == 1 << own));
+          return keepers.stream()
+              .anyMatch(kept -> kept.mayHave(mask, hash, own >= 0 && mask == 1 << own));
         });
   }
 
