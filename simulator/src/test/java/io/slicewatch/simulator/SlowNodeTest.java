@@ -82,6 +82,25 @@ class SlowNodeTest {
     }
   }
 
+  @Test
+  void noOtherNodeIsEvictedSoonAfterOneWas() {
+    try (Pingers rig = new Pingers(5, 2, 0)) {
+      int first = rig.primaries().getFirst();
+      losePackets(rig, first, 20);
+      rig.pingUntil(() -> !rig.writesToALog(first), 6);
+      losePackets(rig, first, 0);
+      rig.ping(8);
+
+      int second = rig.primaries().getFirst();
+      rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).doesNotContain(second));
+      losePackets(rig, second, 20);
+      rig.ping(15);
+      losePackets(rig, second, 0);
+
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
   private static void losePackets(Pingers rig, int node, int percent) {
     rig.world.hosts().forEach(other -> rig.world.network().losePackets(node, other.id(), percent));
   }

@@ -16,19 +16,22 @@ import java.util.stream.Stream;
  * Decides which nodes are too slow for logs, or about to stop.
  *
  * <p>A node is slow when another finds it so and it finds most of its own links slow. If two find
- * only each other slow, the link between them is, and one gives way. At most a third of the nodes
- * are called slow at a time, so that a load which is too much for any does not leave the logs on
- * two.
+ * only each other slow, the link between them is, and one gives way.
+ *
+ * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
+ * move logs among them would only add to it, so then no more are called slow.
  */
 final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
   private static final long FORGIVEN_AFTER_NS = Duration.ofSeconds(20).toNanos();
-  private static final int MEMBERS_A_SLOW_NODE = 3;
+  private static final long LATELY_NS = Duration.ofSeconds(30).toNanos();
+  private static final int MEMBERS_A_FURTHER_SLOW_NODE = 20;
 
   private record Complaint(int by, long atNs) {}
 
   private final Map<Integer, Complaint> complaints = new HashMap<>();
   private final Map<Integer, Long> admittedNs = new HashMap<>();
+  private final Map<Integer, Long> lastSlowNs = new HashMap<>();
   private final Map<Integer, Boolean> stopping = new HashMap<>();
   private final long startNs;
 
@@ -41,6 +44,7 @@ final class FitnessReview {
     health.foundSlow().forEach(node -> complaints.put(node, new Complaint(member.id(), nowNs)));
     if (health.isSlow()) {
       admittedNs.put(member.id(), nowNs);
+      lastSlowNs.put(member.id(), nowNs);
     }
     stopping.put(member.id(), health.isStopping());
     return health.isSlow()
@@ -52,15 +56,22 @@ final class FitnessReview {
     complaints.values().removeIf(complaint -> nowNs - complaint.atNs > FORGIVEN_AFTER_NS);
     admittedNs.values().removeIf(atNs -> nowNs - atNs > FRESH_NS);
     stopping.keySet().removeIf(node -> before.member(node) == null);
+    lastSlowNs.values().removeIf(atNs -> nowNs - atNs > LATELY_NS);
+    lastSlowNs.keySet().removeIf(node -> !before.isUp(node));
+    before.members().stream()
+        .filter(member -> member.up() && member.fitness() == Fitness.SLOW)
+        .forEach(member -> lastSlowNs.put(member.id(), nowNs));
     ClusterMap map = before;
     for (Member member : before.members()) {
       Fitness found = fitnessOf(member, nowNs);
       if (found != Fitness.FIT && !LogPlacement.canDoWithout(map.members(), List.of(member.id()))) {
         found = Fitness.FIT;
       }
-      if (found != member.fitness()) {
+      if (found != member.fitness() && (found != Fitness.SLOW || standsOut(member, map))) {
         map = map.with(member.withFitness(found));
-        map = found == Fitness.SLOW ? limitSlowNodes(map, member, nowNs) : map;
+        if (found == Fitness.SLOW) {
+          lastSlowNs.put(member.id(), nowNs);
+        }
       }
     }
     return map;
@@ -103,16 +114,9 @@ final class FitnessReview {
     return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
   }
 
-  /** If too many are slow, forgives early one that has been well for some seconds. */
-  private ClusterMap limitSlowNodes(ClusterMap map, Member newest, long nowNs) {
-    List<Member> slow =
-        map.members().stream().filter(each -> each.up() && each.fitness() == Fitness.SLOW).toList();
-    if (slow.size() <= Math.max(1, map.members().size() / MEMBERS_A_SLOW_NODE)) {
-      return map;
-    }
-    Member spared =
-        slow.stream().filter(each -> !isComplainedOf(each.id(), nowNs)).findFirst().orElse(newest);
-    return map.with(spared.withFitness(Fitness.FIT));
+  private boolean standsOut(Member member, ClusterMap map) {
+    long others = lastSlowNs.keySet().stream().filter(node -> node != member.id()).count();
+    return others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE;
   }
 
   private boolean isComplainedOf(int node, long nowNs) {

@@ -1,0 +1,30 @@
+# Which end of a bad link is at fault
+
+## The problem
+
+A primary that lost a fifth of its packets heard its backup badly, and evicted it, and then the next. Alerts were 10 to 14 s late for as long as that lasted. Two nodes alone
+cannot tell which of them is at fault.
+
+## The design
+
+When a log's partner stumbles, both nodes ping each other and three bystanders every 100 ms. The faulty one finds most of its links late, and the sound one only one. The leader calls a node slow
+when it admits so and a sound node agrees. Its logs then leave, and it keeps its shards, which have twins. Nothing is sent while all is well.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Count missed pings | One long pause misses many, and is a failover's business. Rounds in which late answers arrive are counted instead: a pause gives one, and loss gives many |
+| A node that stalls sees its own pings late | It sends none while it stands still. It has to count its own late ticks |
+| The verdict comes before the failover does | On real processes the lossy primary evicted its backup first, and the worst alert was 9.3 s late. A copy whose node hears nobody well now waits 3 s |
+| Up to a third of the nodes may be slow, and one that has been well for 5 s makes room for the next | Eight nodes and their load on four crowded cores were each slow in turn. Logs moved over 100 times in 3 minutes, sources never caught up with their lanes, and 41,385 events were refused as late. Now nothing moves if another node has been slow in the last 30 s |
+
+## Figures
+
+Real processes on four busy cores, one run each.
+
+| The primary | Worst alert |
+|---|---|
+| Loses 20% of its packets, and is the leader too | 4.4 s and 6.3 s in two runs. The aim of 3 s is missed |
+| Loses 5% | 2.7 s. It was evicted after 8 s |
+| Keeps stalling | 2.1 s |

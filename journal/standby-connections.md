@@ -1,0 +1,39 @@
+# Sources that wait at the backup
+
+## The problem
+
+The log failed over in a second, and alerts came 8 to 13 s late. The rest was sources: each asked the directory, which is a handshake, then dialled the new
+primary, which is another, and gave up on both when the nodes were busy with everybody else's. It showed only once [sources had a sender each](separate-senders.md).
+
+## Options
+
+| Option | |
+|---|---|
+| Cheaper handshakes, by resuming TLS sessions | Still a storm, on the node that has just taken on more work |
+| Fewer questions, and more patience with a busy node | Kept, for sources that have no standby. It shortens the storm and does not remove it |
+| **An idle connection to the backup, made at leisure** | Kept. It costs a file descriptor for each source on a second node, and a frame each way every 25 s |
+
+The primary names its backup to 500 connections a second. The backup parks them, and when it takes over it sends each the directory. A source that is parked
+does not ask the directory for 3.5 s.
+
+**Open files.** 40,000 sources on four nodes would need 20,000 sockets on each, and more after a loss. So a parked connection is the first to be closed when a node needs room, and
+its source tries again after 5 s, then four times as long. Scaled down, with 2,900 sources and 2,000 files a node, about 60% were parked, and nobody was refused after a kill. But the
+worst alert was 7.9 s late, on busy cores, and that is not traced.
+
+## What else was in the way
+
+| Change | Gain |
+|---|---|
+| The backup applies entries as they commit | It has no log to replay when it takes over. Not timed alone |
+| A refused link counts as proof that the process is gone | A kill is noticed after 358 ms, not 753. A silent node still gets 0.7 s, since a shorter wait fails over on pauses |
+| Handshakes run at normal priority, for at most half of the time | At the lowest priority a busy node did none. The half is a guess |
+| A planned move makes the new primary the backup first, and waits until 99% are parked | See [planned stops](planned-stops.md) |
+
+## Figures
+
+Four nodes with TLS, 3,000 sources and 40,000 events/s, all on four cores of a busy machine. One run each.
+
+| The busiest primary | Worst alert before | After | Connections made before | After |
+|---|---|---|---|---|
+| Is killed | 13.2 s | 2.0 s | 10,277 | about 1,440, all of them new standbys |
+| Is stopped | 7.7 s | 2.1 s | 14,441 | the same |
