@@ -33,3 +33,66 @@ next member's choice was looked up one level too high in the tree.
 | Triggers in the shape | A total that holds and captures both change would move between two shapes, and so between pages, at nearly every event. The slot is in the stamp |
 | Refusing only the member that needs one shape too many | Dropping that member from the row makes another shape, so the limit would not hold. At 512 shapes a refusal is for all members |
 | Listing the expressions that the sieve must avoid | A new construct would be sieved by default. A list of those allowed makes it slow by default, and never wrong |
+
+Of the 54 rules in `examples/`, 38 have a family. The others have a window (6), compute a deadline (3), keep a time (3), have no
+keys, two levels, a text variable, or an event with two bindings (1 each).
+
+## What a move costs
+
+`journal/routing/LaneStages.java` steps each match of the standard rules on a row of its usual shape, with no store behind it. The
+machine was shared, and equal runs differed by 30%, so each pair ran at the same time. Figures are ns an event, the least of 7 rounds.
+
+| Change | Standard rules | With 45 more rules on the hold |
+|---|---|---|
+| As first written | 86 | 754 |
+| Linked lists and three fixed copies for loops over arrays, and one line run for all members that store the same value | 83 | 446 |
+
+The loops were the wrong guess: they gained about 4%. A third of what is left is finding the event's fields again, a chain of
+dependent loads, and a third is the guards. With 3,000 rules an event's moves cost 330 to 450 ns when each entrance has one event
+to a batch, since a step then reads some fifteen cold objects. Their families take 2.6 MB and 0.2 s for each engine, and their
+moves 2.9 MB.
+
+## Sums
+
+A total's hot key has 10,000 events in a pass. Taking them in order cost 18% of the pass, although sorting was only 0.9% and the
+steps 4.6%. The rest was cache misses: following a key's links reads five arrays and the event at random.
+
+| Change, in turn | Share of the pass for keys with several events |
+|---|---|
+| Each event in order | 18.2% |
+| Keys with 24 events or more added up in no order | 15% |
+| Also each key's matches copied together first, by two sweeps, and 32 events | 11.5% |
+
+So the order-free sum, which was expected to be the gain, was the smaller half. It needs no evaluator of its own. From the count,
+sum, least and most of the amounts it bounds each total in any order. It then runs the rule's own lines at the corners of that
+box. If all corners take one line that only adds, every event does, because each guard is checked to be one linear comparison.
+Only the first event and the last of each type are stepped, for the evidence. Near a limit the corners disagree, and the key's
+events are taken in order, still in the sieve.
+
+| Option | Why it lost |
+|---|---|
+| The prototype's linear forms, with their own arithmetic | A second meaning of the language, with its own overflows |
+| Interval arithmetic over any guard | The same, though it would take guards on other fields, which now go in order |
+| Trusting the 64-bit hash, so that the events' keys need not be read | A collision would add to another account's total |
+| Passes small enough for the cache | At 2,000 events a pass, half of them are look-back and look-ahead |
+
+The first version of `BusyTotalsTest` passed and proved little: 200 seeds added up only 46 keys, because its audits kept the keys
+in the engine. With fewer audits and mostly linear rules, 250 seeds add up 371.
+
+## Children placed by their own key
+
+A rule per account and hold lay with its account, so each hold cost two rows, in two shards. One row operation cost the product what
+it cost the prototype, but the product made 2.3 of them an event. Such a rule is now placed by its hold if a rule per hold opens
+with the same event, and joins that family as a *wide* member. See [the sieve](sieve.md) for what that gained.
+
+- The choice is stored with the change of rules, and is false in all older data. No running version moves.
+- Its price is that the parent's events go to every shard. That is right for 20 closes a second, and wrong for a parent's event that
+  is as frequent as its children's. Nothing knows the rates when a version starts, so `rules apply` only warns.
+- `PlacementIsInvisibleTest` found no difference in verdicts on 600 seeds with races, gaps, restarts and splits.
+
+`capture(hold)` lacks the account, so the engine treats it as a parent's event, which steps every instance with that hold. At first
+that left the rule to the engine. Now the rings may have one such instance only while the engine has no row, race or doubt with the
+same hold. The event then needs no question to the engine when it finds the instance. Asking at each event instead was the
+alternative, and would have cost two more look-ups for every capture. In `SieveComparison hold_only` the rule forwards 0.03% of its
+events at 500,000 a second. Undoing a pass had assumed that only an event with both keys ends a wide instance, and now reads the keys
+from the old row.

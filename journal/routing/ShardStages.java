@@ -36,6 +36,29 @@ public final class ShardStages {
     Batch batch = new Batch(bytes, refs);
     batch.learnNames(sources);
     matches = batch.matches(matchers[range]);
+    if (Boolean.getBoolean("sizes")) weigh(batch);
+  }
+
+  long all, repeated, deflated, deflateNs;
+
+  /** With -Dsizes=true: what a 2-byte reference for each repeated account, or Deflate, would save. */
+  void weigh(Batch batch) {
+    Set<java.nio.ByteBuffer> seen = new HashSet<>();
+    for (int match = 0; match < matches.count; match++) {
+      if (match > 0 && matches.event(match) == matches.event(match - 1)) continue;
+      if (!seen.add(java.nio.ByteBuffer.wrap(batch.bytes, matches.fieldsAt(match), 16))) repeated += 14;
+    }
+    long start = System.nanoTime();
+    java.util.zip.Deflater deflater = new java.util.zip.Deflater(1);
+    deflater.setInput(batch.bytes);
+    deflater.finish();
+    deflated += deflater.deflate(new byte[2 * batch.bytes.length]);
+    deflater.end();
+    deflateNs += System.nanoTime() - start;
+    if ((all += batch.bytes.length) > 40_000_000) {
+      System.out.printf("references save %.1f%%, Deflate %.1f%% at %.1f ns a byte%n", 100.0 * repeated / all, 100 - 100.0 * deflated / all, (double) deflateNs / all);
+      all = repeated = deflated = deflateNs = 0;
+    }
   }
 
   public void step() {

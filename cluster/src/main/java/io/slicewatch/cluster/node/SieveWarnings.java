@@ -1,0 +1,39 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.engine.paths.Obstacles;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** What a change of rules will cost while the sieve is on, for whoever applies it. */
+final class SieveWarnings {
+  private SieveWarnings() {}
+
+  /** Returns the warnings about the versions that some rules would start. */
+  static List<String> of(Program present, RuleSet next) {
+    List<AppliedRules> history = new ArrayList<>(present.history());
+    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()).placingByOwnKey(true));
+    List<RuleVersion> versions = Program.of(history, present.seed()).rules();
+    List<String> warnings = new ArrayList<>();
+    for (RuleVersion rule : versions.subList(present.rules().size(), versions.size())) {
+      String obstacle = Obstacles.ofRule(rule.written());
+      if (obstacle != null) {
+        warnings.add("warning: %s: the sieve takes none of its steps, since %s".formatted(rule.name(), obstacle));
+      }
+      int own = rule.layout().ownParameter();
+      for (Route route : rule.routes()) {
+        if (own >= 0 && route.kind() == Route.Kind.EVERYWHERE) {
+          warnings.add(
+              "warning: %s: it is placed by '%s', so event '%s' goes to every shard: fine if it is rare"
+                  .formatted(rule.name(), rule.written().parameters().get(own), route.type().name()));
+        }
+      }
+    }
+    return warnings;
+  }
+}
