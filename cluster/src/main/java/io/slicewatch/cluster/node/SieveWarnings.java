@@ -23,14 +23,17 @@ final class SieveWarnings {
     for (RuleVersion rule : versions.subList(present.rules().size(), versions.size())) {
       String obstacle = Obstacles.ofRule(rule.written());
       if (obstacle != null) {
-        warnings.add("warning: %s: the sieve takes none of its steps, since %s".formatted(rule.name(), obstacle));
+        warnings.add(
+            "warning: %s: the sieve takes none of its steps, since %s"
+                .formatted(rule.name(), obstacle));
       }
       int own = rule.layout().ownParameter();
       for (Route route : rule.routes()) {
         if (own >= 0 && route.kind() == Route.Kind.EVERYWHERE) {
           warnings.add(
               "warning: %s: it is placed by '%s', so event '%s' goes to every shard: fine if it is rare"
-                  .formatted(rule.name(), rule.written().parameters().get(own), route.type().name()));
+                  .formatted(
+                      rule.name(), rule.written().parameters().get(own), route.type().name()));
         }
       }
     }

@@ -23,7 +23,9 @@ class SieveWarningsTest {
         rule last per account { var id0: key = ""  state start { on open set id0 = id } }
         """;
 
-    assertThat(SieveWarnings.of(Program.of(RuleSet.compile(RUNNING)), RuleSet.compile(RUNNING + added)))
+    assertThat(
+            SieveWarnings.of(
+                Program.of(RuleSet.compile(RUNNING)), RuleSet.compile(RUNNING + added)))
         .containsExactly(
             "warning: child: it is placed by 'id', so event 'close' goes to every shard: fine if it is rare",
             "warning: last: the sieve takes none of its steps, since its variable id0 is not a number or a bool");
