@@ -88,6 +88,9 @@ with the same event, and joins that family as a *wide* member. See [the sieve](s
 - The choice is stored with the change of rules, and is false in all older data. No running version moves.
 - Its price is that the parent's events go to every shard. That is right for 20 closes a second, and wrong for a parent's event that
   is as frequent as its children's. Nothing knows the rates when a version starts, so `rules apply` only warns.
+- Which key is a rule's own is a guess. When events with only that key were first allowed, the account passed too: the total opens
+  with `hold`, and `close` names only the account. A test of the warning found that. The rule per the key alone must now take its
+  opening event only once. A wrong guess gives no wrong verdict, but sends the rule's steps to the engine.
 - `PlacementIsInvisibleTest` found no difference in verdicts on 600 seeds with races, gaps, restarts and splits.
 
 `capture(hold)` lacks the account, so the engine treats it as a parent's event, which steps every instance with that hold. At first

@@ -137,6 +137,17 @@ class FamiliesTest {
   }
 
   @Test
+  void aChildIsNotPlacedByAKeyThatATotalTakesAgainAndAgain() {
+    String total = "rule sum per account { var n: int = 0  state start { on open set n = n + 1 } }";
+    for (String more : List.of("", copies(WITHIN, 1))) {
+      RuleSet rules = RuleSet.compile(EVENTS + CHILD + total + more);
+      Program program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
+
+      assertThat(program.rule(0).layout().ownParameter()).isEqualTo(more.isEmpty() ? -1 : 1);
+    }
+  }
+
+  @Test
   void aSumStaysInOneShape() {
     start("rule sum per account { var n: int = 0  state start { on open set n = n + amount } }");
     step("open", 1, 1);
