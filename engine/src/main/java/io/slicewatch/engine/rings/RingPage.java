@@ -63,7 +63,7 @@ final class RingPage {
   /** What {@link #rows} was when the tidier last came by. */
   int rowsLastSeen = -1;
 
-  /** A bit for each error grade that a stamp here has had. */
+  /** A bit for each error grade that a stamp here has had, if the rows have deadlines. */
   int grades;
 
   /** What {@link RingPages#clock} was when the last row was added. */

@@ -91,7 +91,7 @@ final class RingPages {
   /** Writes the words of one of a page's rows. */
   void write(RingPage page, long row, long[] words) {
     int added = page.ring.write(row, words) & ~page.grades;
-    if (added != 0) {
+    if (added != 0 && page.ring.timedStamps.length > 0) {
       page.grades |= added;
       countGrades(added, 1);
     }

@@ -404,7 +404,7 @@ public final class RingStore {
     return false;
   }
 
-  /** No step that a row here remembers has a time that may be further off than this. */
+  /** No deadline here may be further off than this. */
   public int worstErrorNs() {
     return ErrorGrade.errorNs(pages.worstGrade());
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.stream.LongStream;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
@@ -9,6 +10,9 @@ import java.util.List;
  * Takes a block's matches in turn, and puts timers and the gap hooks in their places among them.
  */
 final class EventLoop {
+  /** So few rows stay in the cache, as behind a sieve, and need no warming. */
+  private static final int CACHED_ROWS = 4096;
+
   private final RowEngine engine;
   private final MatchedBlock matched;
   private final DecodedEvents events;
@@ -82,12 +86,20 @@ final class EventLoop {
 
   /** Fetches what {@link #apply} would, and takes no step. */
   void warm(EventBlock block, BitSet rules) {
+    if (rules.stream().allMatch(this::hasFewRows)) {
+      return;
+    }
     for (int event = 0; event < block.size(); ) {
       event = matched.fill(block, event, rules);
       for (int from = 0; from < matched.matches.wantedCount; ) {
         from += fetch(from, matched.matches.wantedCount);
       }
     }
+  }
+
+  private boolean hasFewRows(int rule) {
+    RuleRun run = engine.runIfStarted(rule);
+    return run == null || LongStream.of(run.countByState()).sum() < CACHED_ROWS;
   }
 
   void forgetPlans() {

@@ -218,6 +218,9 @@ final class RowStore implements AutoCloseable {
 
   @Override
   public void close() {
+    // They would read memory that is gone.
+    rings = null;
+    sieve = null;
     slabs.close();
     pages.close();
   }
