@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import java.util.stream.LongStream;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Takes a block's matches in turn, and puts timers and the gap hooks in their places among them.
