@@ -56,3 +56,9 @@ every line fails with its own number.
   Readers also drop such events early, but nothing depends on that.
 - Events that share a spelling make several events of one record. A numbered post therefore counts records, not events.
 - `per all` is a rule with no parameters, at position 0. A made-up constant key would have shown in every verdict.
+
+## Values in an alert
+
+`show` names variables, and turns named fields of the starting event into variables. Keeping every event's fields would cost
+every row. Showing all variables unasked would grow each verdict of a storm, and nodes of the last release could not read
+those verdicts. Putting the values in the message needs no new format, but a storm's verdicts could then share no model.

@@ -25,7 +25,7 @@ final class InspectCommand implements Callable<Integer> {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "KEY=VALUE",
       description = "Values of its parameters. Some of them give every instance that has those.")
   List<String> keys = List.of();

@@ -20,6 +20,7 @@ public final class VerdictCodec {
   private static final int MASS_LOSS = 16;
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
+private static final int HAS_VARIABLES = 2;
 
   private VerdictCodec() {}
 
@@ -128,27 +129,35 @@ public final class VerdictCodec {
     out.writeSigned(verdictNs - entry.timeNs());
     out.writeString(entry.from());
     out.writeString(entry.to());
+    int flags = entry.variables().isEmpty() ? 0 : HAS_VARIABLES;
     switch (entry) {
       case Evidence.Event event -> {
-        out.writeByte(EVENT);
+        out.writeByte(EVENT | flags);
         out.writeString(event.event());
         out.writeString(event.source());
         writeMap(out, event.fields());
         out.writeString(event.traceId());
       }
       case Evidence.Deadline deadline -> {
-        out.writeByte(DEADLINE);
+        out.writeByte(DEADLINE | flags);
         out.writeVarint(deadline.expected().size());
         deadline.expected().forEach(out::writeString);
       }
     }
+    if (flags != 0) { writeMap(out, entry.variables()); }
   }
 
   private static Evidence readEvidence(ByteReader in, long verdictNs) {
     long timeNs = verdictNs - in.readSigned();
     String from = in.readString();
     String to = in.readString();
-    if (in.readByte() == EVENT) {
+    int flags = in.readByte();
+    Evidence step = readStep(in, flags & ~HAS_VARIABLES, timeNs, from, to);
+    return (flags & HAS_VARIABLES) == 0 ? step : step.withVariables(readMap(in));
+  }
+
+  private static Evidence readStep(ByteReader in, int kind, long timeNs, String from, String to) {
+    if (kind == EVENT) {
       return new Evidence.Event(
           in.readString(), in.readString(), timeNs, from, to, readMap(in), in.readString());
     }

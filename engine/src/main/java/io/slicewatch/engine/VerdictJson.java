@@ -90,6 +90,9 @@ public final class VerdictJson {
     json.writeArrayPropertyStart("evidence");
     for (Evidence entry : evidence) {
       json.writeStartObject();
+      if (!entry.variables().isEmpty()) {
+        writeMap(json, "variables", entry.variables(), blanks);
+      }
       switch (entry) {
         case Evidence.Event event -> {
           json.writeStringProperty("event", event.event());

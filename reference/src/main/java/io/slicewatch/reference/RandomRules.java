@@ -200,6 +200,9 @@ public final class RandomRules {
         usable.subList(1, usable.size()).clear();
       }
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
+      if (usesAll && !variables.isEmpty() && body.length() % 2 == 0) {
+        body = "  show " + String.join(", ", variables.keySet()) + "\n" + body;
+      }
       return "rule %s per %s {\n%s}\n"
           .formatted(name, parameters.isEmpty() ? "all" : String.join(", ", parameters), body);
     }

@@ -37,6 +37,19 @@ class ConditionsTest {
   }
 
   @Test
+  void aShownFieldIsInEveryEventThatStartsAnInstance() {
+    String text =
+        """
+        event a(k: key, n: int) event b(k: key)
+        rule r per k { show n expect a matched by b within 1s }
+        """;
+
+    assertThatThrownBy(() -> rule(text))
+        .hasMessageContaining("'n' is neither a variable, nor a field of every event")
+        .hasMessageContaining("copy the value into a variable");
+  }
+
+  @Test
   void theNewWordsAreStillNames() {
     String text =
         """

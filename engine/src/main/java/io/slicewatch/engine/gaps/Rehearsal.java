@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.Variables;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
@@ -83,7 +84,9 @@ public final class Rehearsal {
     }
     List<Evidence> evidence = recollections.evidence();
     Occasion occasion = occasion(question);
-    evidence.add(occasion.evidence(outcome.inRow()));
+    Variables variables = shape.version.variables();
+Map<String, String> shown = variables.shown(i -> outcome.inRow().before()[i].show(variables.type(i)));
+evidence.add(occasion.evidence(outcome.inRow()).withVariables(shown));
     return new Verdict(
         occasion.id(Verdict.Kind.VIOLATION, binding),
         Verdict.Kind.VIOLATION,

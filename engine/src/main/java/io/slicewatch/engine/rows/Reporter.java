@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.rules.program.Frame;
+import java.util.Map;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
@@ -73,13 +75,14 @@ final class Reporter {
       Row row,
       @Nullable Route route,
       long timeNs,
-      int target,
-      String message) {
-    report(table, keys, row, route, timeNs, new Outcome(Verdict.Kind.VIOLATION, target, message));
+      Line line,
+      Frame frame) {
+    Map<String, String> shown = frame.shownBefore(line, table.run.rule.variables());
+    report(table, keys, row, route, timeNs, new Outcome(Verdict.Kind.VIOLATION, line.target(), frame.message(), shown));
   }
 
   void overflow(Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs) {
-    Outcome outcome = new Outcome(Verdict.Kind.INCONCLUSIVE, Line.STAY, OVERFLOW_MESSAGE);
+    Outcome outcome = new Outcome(Verdict.Kind.INCONCLUSIVE, Line.STAY, OVERFLOW_MESSAGE, Map.of());
     report(table, keys, row, route, timeNs, outcome);
   }
 
@@ -90,7 +93,7 @@ final class Reporter {
     engine.races().weighLargeStep(route.rule().index(), binding, step, block.timeNs(event));
   }
 
-  private record Outcome(Verdict.Kind kind, int target, String message) {}
+  private record Outcome(Verdict.Kind kind, int target, String message, Map<String, String> shown) {}
 
   private void report(
       Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
@@ -112,7 +115,7 @@ final class Reporter {
       last = new LastVerdict(engine, rule);
     }
     LastVerdict.Step step = last.step(route, block, event, timeNs, row.state, outcome.target());
-    evidence.add(step.evidence());
+    evidence.add(step.evidence().withVariables(outcome.shown()));
     VerdictId id =
         route == null
             ? Verdicts.id(outcome.kind(), binding, rule, timeNs)

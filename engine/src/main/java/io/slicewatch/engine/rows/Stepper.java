@@ -262,7 +262,7 @@ final class Stepper {
   private void conclude(Table table, BoundKeys keys, @Nullable Route route, Line line) {
     if (line.fails()) {
       reporter.setEvent(block, event);
-      reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
+      reporter.violation(table, keys, row, route, timeNs, line, frame);
     }
     if (line.target() >= 0) {
       row.enter(line.target(), frame.deadlineNs(), timeNs, cause);

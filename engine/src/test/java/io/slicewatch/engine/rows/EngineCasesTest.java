@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.VerdictModel;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +48,57 @@ class EngineCasesTest {
         .containsExactly(
             new Evidence.Event("hold", "app", SECOND, "start", "open", Map.of(), ""),
             new Evidence.Deadline(31 * SECOND, "open", "done", List.of("capture", "release")));
+  }
+
+  @Test
+  void aTimeoutShowsTheFieldsThatItsRuleAsksFor() {
+    Rig rig = new Rig("""
+        event paid(order: key, amount: decimal, shop: text)
+        event shipped(order: key)
+        rule ships per order {
+          show amount, shop
+          expect paid followed by shipped within 30s
+        }
+        """);
+    rig.emit(SECOND, "paid", "order", "o1", "amount", 12_500_000L, "shop", "Corner");
+    rig.emit(SECOND + 1, "paid", "order", "o2", "amount", 1_000_000L, "shop", "\"B\"");
+    rig.advance(32 * SECOND);
+
+    Verdict first = rig.verdicts.getFirst();
+    Verdict second = rig.verdicts.getLast();
+    assertThat(first.toJson()).contains("\"variables\":{\"amount\":\"12.5\",\"shop\":\"Corner\"}");
+    assertThat(Verdict.fromBytes(first.toBytes())).isEqualTo(first);
+    VerdictModel model = new VerdictModel(first);
+    ByteWriter blanks = new ByteWriter(64);
+    assertThat(model.writeBlanks(second, blanks)).isTrue();
+    assertThat(model.fill(second.id(), second.timeNs(), new ByteReader(blanks.array(), 0, blanks.size())))
+        .isEqualTo(second);
+    ByteWriter line = new ByteWriter(64);
+    model.stencil().write(second.id().high(), second.id().low(), second.timeNs(),
+        new ByteReader(blanks.array(), 0, blanks.size()), line);
+    assertThat(line.toArray()).asString().isEqualTo(second.toJson() + "\n");
+  }
+
+  @Test
+  void variablesAreShownAsTheFailingStepFoundThem() {
+    Rig rig = new Rig("""
+        event e(k: key, note: text)
+        rule r per k {
+          show count, last
+          var count: int = 0
+          var last: text = ""
+          var unasked: int = 0
+          state s {
+            on e if count == 1 set count = 0, last = note fail "again"
+            on e set count = count + 1, last = note
+          }
+        }
+        """);
+    rig.emit(SECOND, "e", "k", "a", "note", "first");
+    rig.emit(2 * SECOND, "e", "k", "a", "note", "second");
+
+    assertThat(rig.verdicts.getFirst().evidence().getLast().variables())
+        .isEqualTo(Map.of("count", "1", "last", "first"));
   }
 
   @Test

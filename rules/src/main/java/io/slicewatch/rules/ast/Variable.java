@@ -2,5 +2,9 @@ package io.slicewatch.rules.ast;
 
 import io.slicewatch.wire.FieldType;
 
-/** A variable of a rule. The initial value of a decimal is always a decimal literal. */
-public record Variable(String name, FieldType type, Expr.Literal initial) {}
+/**
+ * A variable of a rule. The initial value of a decimal is always a decimal literal.
+ *
+ * @param isShown whether the evidence of a failure has its value
+ */
+public record Variable(String name, FieldType type, Expr.Literal initial, boolean isShown) {}

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.Map;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Arrays;
@@ -207,11 +208,26 @@ public final class Frame {
     return message;
   }
 
+  /** The variables that a rule shows, as they were before the last line taken, which failed. */
+  public Map<String, String> shownBefore(Line line, Variables variables) {
+    return variables.shown(variable -> {
+      int set = line.assignmentOf(variable);
+      long number = set < 0 ? numbers[variable] : stagedNumbers[set];
+      return switch (variables.type(variable)) {
+        case KEY, TEXT -> (set < 0 ? texts[variable] : stagedTexts[set]).toString();
+        case INT -> Long.toString(number);
+        case DECIMAL -> RuleText.decimal(number);
+        case BOOL -> Boolean.toString(number != 0);
+      };
+    });
+  }
+
   /** The new deadline or {@link Timer#NEVER}, if the last line taken entered a state. */
   public long deadlineNs() {
     return deadlineNs;
   }
 
+  /** Leaves the old values staged. */
   private void assign(int[] variables, Node[] values) {
     for (int i = 0; i < variables.length; i++) {
       if (values[i].isText) {
@@ -227,7 +243,9 @@ public final class Frame {
         texts[variables[i]] = stagedTexts[i];
         stagedTexts[i] = old;
       } else {
-        numbers[variables[i]] = stagedNumbers[i];
+        long old = numbers[variables[i]];
+numbers[variables[i]] = stagedNumbers[i];
+stagedNumbers[i] = old;
       }
     }
   }

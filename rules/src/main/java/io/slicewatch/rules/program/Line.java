@@ -173,4 +173,13 @@ public final class Line {
   public boolean readsFields() {
     return readsFields;
   }
+
+  /** Which of its assignments sets a variable, or -1. */
+  int assignmentOf(int variable) {
+    int found = assignedVariables.length - 1;
+    while (found >= 0 && assignedVariables[found] != variable) {
+      found--;
+    }
+    return found;
+  }
 }

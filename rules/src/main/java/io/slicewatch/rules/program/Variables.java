@@ -1,5 +1,9 @@
 package io.slicewatch.rules.program;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.ast.Expr;
@@ -14,12 +18,16 @@ import java.util.List;
 public final class Variables {
   private static final byte[] EMPTY = {};
 
-  private final FieldType[] types;
+  private final List<Variable> declared;
+private final int[] shown;
+private final FieldType[] types;
   private final long[] initialNumbers;
   private final byte[][] initialTexts;
 
   Variables(List<Variable> variables) {
-    this.types = new FieldType[variables.size()];
+    this.declared = variables;
+this.shown = IntStream.range(0, variables.size()).filter(i -> variables.get(i).isShown()).toArray();
+this.types = new FieldType[variables.size()];
     this.initialNumbers = new long[types.length];
     this.initialTexts = new byte[types.length][];
     for (int i = 0; i < types.length; i++) {
@@ -32,6 +40,18 @@ public final class Variables {
         case Expr.TextLiteral literal -> initialTexts[i] = literal.value().getBytes(UTF_8);
       }
     }
+  }
+
+  /** The names and values of those that the rule asks to show, given how to write one. */
+  public Map<String, String> shown(IntFunction<String> text) {
+    if (shown.length == 0) {
+      return Map.of();
+    }
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int variable : shown) {
+      values.put(declared.get(variable).name(), text.apply(variable));
+    }
+    return values;
   }
 
   public int count() {

@@ -38,10 +38,10 @@ final class Parser {
   private static final Set<String> ENDS_STATE = Set.of("event", "rule", "state", "}");
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
-  private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow");
+  private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow", "show");
   private static final List<String> RULE_WORDS =
       List.of(
-          "state", "var", "window", "expect", "about", "owner", "severity", "runbook", "shadow");
+          "state", "var", "window", "expect", "about", "owner", "severity", "runbook", "shadow", "show");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -155,11 +155,12 @@ final class Parser {
     } while (tokens.accept(","));
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
+List<Token> shown = new ArrayList<>();
     Machine machine =
         new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
     try {
-      info = info();
+      info = info(shown);
       if (tokens.at("expect")) {
         form = new FormParser(tokens, terms, this).parse();
         machine = FormMachine.outline(form, Map.of());
@@ -171,15 +172,17 @@ final class Parser {
       recover(DECLARATIONS);
     }
     String text = start.file().text().substring(start.start(), tokens.previous().end());
-    rules.add(new RuleDecl(name, parameters, info, machine, form, text, skipped));
+    rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
   }
 
-  private RuleInfo info() {
+  private RuleInfo info(List<Token> shown) {
     Map<String, String> given = new HashMap<>();
     while (!tokens.atEnd() && tokens.atAnyOrEnd(INFO)) {
       Token word = tokens.take();
       Token value = word;
-      if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
+      if (word.is("show")) {
+ do { shown.add(tokens.name("a variable or a field")); } while (tokens.accept(","));
+ } else if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
         value = tokens.take();
       } else if (!word.is("shadow")) {
         value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");

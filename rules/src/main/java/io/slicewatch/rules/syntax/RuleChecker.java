@@ -39,6 +39,7 @@ final class RuleChecker {
   private final List<String> parameters = new ArrayList<>();
   private final Triggers triggers;
   private final WindowChecker windows;
+private final Shown shown;
   private final Map<String, EventDeclaration> declarations;
   private final Map<String, Expr> conditions = new HashMap<>();
   private final Map<String, EventSchema> ruleEvents = new LinkedHashMap<>();
@@ -61,7 +62,8 @@ final class RuleChecker {
     this.declared = declared;
     this.errors = errors;
     this.triggers = new Triggers(parameters, events, brokenEvents, errors);
-    this.windows = new WindowChecker(parameters, triggers, declarations, errors);
+    this.shown = new Shown(declared, triggers, errors);
+this.windows = new WindowChecker(parameters, triggers, declarations, errors);
   }
 
   /** The checked rule, or null if it has errors. */
@@ -71,6 +73,7 @@ final class RuleChecker {
     declared.machine().variables().forEach(this::declareVariable);
     declared.machine().windows().forEach(this::declareWindow);
     declareEntryTimes();
+shown.declareFields(variables);
     List<State> states = new ArrayList<>();
     for (StateDecl state : declared.machine().states()) {
       states.add(state(state, states.isEmpty()));
@@ -165,7 +168,7 @@ final class RuleChecker {
     Token name = variable.variable().name();
     FieldType type = variable.variable().type();
     checkName("variable ", name);
-    add(new Variable(name.text(), type, initialValue(type, variable.initial())));
+    add(new Variable(name.text(), type, initialValue(type, variable.initial()), shown.includes(name)));
   }
 
   private void declareWindow(Syntax.WindowDecl window) {
@@ -222,7 +225,7 @@ final class RuleChecker {
           String name = "_entered_" + fixed.since().text();
           entryTimes.computeIfAbsent(
               stateIndex(fixed.since()),
-              _ -> add(new Variable(name, FieldType.INT, new Expr.IntLiteral(0))));
+              _ -> add(new Variable(name, FieldType.INT, new Expr.IntLiteral(0), false)));
         }
       }
     }
@@ -374,6 +377,7 @@ final class RuleChecker {
     }
     terms.assume(guard, true);
     List<Assignment> assignments = assignments(line, terms);
+assignments.addAll(shown.assignments(line, terms));
     int target = Transition.STAY;
     if (line.target() != null) {
       target = line.target().is("done") ? Transition.DONE : stateIndex(line.target());

@@ -34,12 +34,13 @@ final class Syntax {
       Token name,
       List<Token> parameters,
       RuleInfo info,
+      List<Token> shown,
       Machine machine,
       @Nullable Form form,
       String text,
       boolean broken) {
     RuleDecl withMachine(Machine other) {
-      return new RuleDecl(name, parameters, info, other, form, text, broken);
+      return new RuleDecl(name, parameters, info, shown, other, form, text, broken);
     }
   }
 

@@ -83,7 +83,7 @@ final class InstanceRoutes {
   private Answer find(Call call) {
     String rule = Call.required(call.parameter("rule"), "rule");
     Map<String, String> binding = new LinkedHashMap<>();
-    for (String pair : Call.required(call.query().get("key"), "key")) {
+    for (String pair : call.query().getOrDefault("key", List.of())) {
       String[] parts = pair.split("=", 2);
       if (parts.length < 2 || binding.put(parts[0], parts[1]) != null) {
         throw HttpFailure.badRequest("give each key once, as PARAMETER=VALUE");
@@ -98,6 +98,9 @@ final class InstanceRoutes {
             .filter(inForce -> inForce.name().equals(rule))
             .flatMap(inForce -> inForce.parameters().stream())
             .toList();
+    if (!parameters.isEmpty()) {
+      Call.required(call.query().get("key"), "key");
+    }
     Map<String, Found> found = new TreeMap<>();
     long asOfNs = Long.MAX_VALUE;
     Set<Verdict.Gap> gaps = new LinkedHashSet<>();

@@ -21,6 +21,7 @@ export function timeline(steps, tone = '') {
         h('div', { class: 'muted facts' },
           step.time && dateAndClock(step.time), elapsed && h('span', {}, elapsed),
           step.from && h('span', {}, `${step.from} → ${step.to}`)),
-        h('div', {}, chips(step.fields), step.trace && chips({ trace: step.trace }))))];
+        h('div', {}, chips(step.fields), step.trace && chips({ trace: step.trace })),
+        step.variables && h('div', {}, h('span', { class: 'muted' }, 'The instance held '), chips(step.variables))))];
   }));
 }
