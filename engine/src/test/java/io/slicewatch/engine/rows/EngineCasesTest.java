@@ -60,8 +60,8 @@ class EngineCasesTest {
           expect paid followed by shipped within 30s
         }
         """);
-    rig.emit(SECOND, "paid", "order", "o1", "amount", 12_500_000L, "shop", "Corner");
-    rig.emit(SECOND + 1, "paid", "order", "o2", "amount", 1_000_000L, "shop", "\"B\"");
+    rig.emit(SECOND, "paid", "order", "o1", "amount", new BigDecimal("12.5"), "shop", "Corner");
+    rig.emit(SECOND + 1, "paid", "order", "o2", "amount", BigDecimal.ONE, "shop", "\"B\"");
     rig.advance(32 * SECOND);
 
     Verdict first = rig.verdicts.getFirst();
@@ -96,6 +96,7 @@ class EngineCasesTest {
         """);
     rig.emit(SECOND, "e", "k", "a", "note", "first");
     rig.emit(2 * SECOND, "e", "k", "a", "note", "second");
+rig.advance(3 * SECOND);
 
     assertThat(rig.verdicts.getFirst().evidence().getLast().variables())
         .isEqualTo(Map.of("count", "1", "last", "first"));
