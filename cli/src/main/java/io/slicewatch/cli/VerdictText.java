@@ -111,7 +111,10 @@ final class VerdictText {
       String trace = entry.has("trace") ? " trace " + text(entry.path("trace")) : "";
       String held = entry.has("variables") ? " holding " + pairs(entry.path("variables")) : "";
       table.add(
-          text(entry.path("time")), what, move, (pairs(entry.path("fields")) + trace + held).strip());
+          text(entry.path("time")),
+          what,
+          move,
+          (pairs(entry.path("fields")) + trace + held).strip());
     }
     return table.render(INDENT + INDENT);
   }

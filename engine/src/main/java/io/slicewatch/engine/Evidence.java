@@ -32,33 +32,45 @@ public sealed interface Evidence {
       String from,
       String to,
       Map<String, String> fields,
-      String traceId, Map<String, String> variables)
+      String traceId,
+      Map<String, String> variables)
       implements Evidence {
-  /** Makes one that shows no variables. */
-  public Event(String event, String source, long timeNs, String from, String to, Map<String, String> fields, String traceId) {
-    this(event, source, timeNs, from, to, fields, traceId, Map.of());
-  }
+    /** Makes one that shows no variables. */
+    public Event(
+        String event,
+        String source,
+        long timeNs,
+        String from,
+        String to,
+        Map<String, String> fields,
+        String traceId) {
+      this(event, source, timeNs, from, to, fields, traceId, Map.of());
+    }
 
-  @Override
-  public Event withVariables(Map<String, String> shown) {
-    return shown.isEmpty() ? this : new Event(event, source, timeNs, from, to, fields, traceId, shown);
+    @Override
+    public Event withVariables(Map<String, String> shown) {
+      return shown.isEmpty()
+          ? this
+          : new Event(event, source, timeNs, from, to, fields, traceId, shown);
+    }
   }
-}
 
   /**
    * A deadline that passed.
    *
    * @param expected the events that the state was waiting for
    */
-  record Deadline(long timeNs, String from, String to, List<String> expected, Map<String, String> variables) implements Evidence {
-  /** Makes one that shows no variables. */
-  public Deadline(long timeNs, String from, String to, List<String> expected) {
-    this(timeNs, from, to, expected, Map.of());
-  }
+  record Deadline(
+      long timeNs, String from, String to, List<String> expected, Map<String, String> variables)
+      implements Evidence {
+    /** Makes one that shows no variables. */
+    public Deadline(long timeNs, String from, String to, List<String> expected) {
+      this(timeNs, from, to, expected, Map.of());
+    }
 
-  @Override
-  public Deadline withVariables(Map<String, String> shown) {
-    return shown.isEmpty() ? this : new Deadline(timeNs, from, to, expected, shown);
+    @Override
+    public Deadline withVariables(Map<String, String> shown) {
+      return shown.isEmpty() ? this : new Deadline(timeNs, from, to, expected, shown);
+    }
   }
-}
 }

@@ -20,7 +20,7 @@ public final class VerdictCodec {
   private static final int MASS_LOSS = 16;
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
-private static final int HAS_VARIABLES = 2;
+  private static final int HAS_VARIABLES = 2;
 
   private VerdictCodec() {}
 
@@ -144,7 +144,9 @@ private static final int HAS_VARIABLES = 2;
         deadline.expected().forEach(out::writeString);
       }
     }
-    if (flags != 0) { writeMap(out, entry.variables()); }
+    if (flags != 0) {
+      writeMap(out, entry.variables());
+    }
   }
 
   private static Evidence readEvidence(ByteReader in, long verdictNs) {

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The verdicts of a storm tell one story about different keys. They differ in their ID and time,
  * which the caller keeps, and in their <em>blanks</em>. Those are, in order: the binding's keys;
- * for each piece of evidence, its variables, an event's source, field values and trace ID if it has one, and then
- * the time; and last {@link Verdict#decidedNs}. A text is written as 0 if it is the model's, or as
- * its length plus 1 and its UTF-8. A time is written as how far it is from where the model has it,
- * counting from the verdict's own time.
+ * for each piece of evidence, its variables, an event's source, field values and trace ID if it has
+ * one, and then the time; and last {@link Verdict#decidedNs}. A text is written as 0 if it is the
+ * model's, or as its length plus 1 and its UTF-8. A time is written as how far it is from where the
+ * model has it, counting from the verdict's own time.
  */
 public final class VerdictModel {
   private final Verdict model;
@@ -68,8 +68,9 @@ public final class VerdictModel {
     Map<String, String> binding = readValues(model.binding(), blanks);
     List<Evidence> story = new ArrayList<>();
     for (Evidence usual : model.evidence()) {
-      Map<String, String> variables = usual.variables().isEmpty() ? Map.of() : readValues(usual.variables(), blanks);
-story.add(readEvidence(usual, shiftNs, blanks).withVariables(variables));
+      Map<String, String> variables =
+          usual.variables().isEmpty() ? Map.of() : readValues(usual.variables(), blanks);
+      story.add(readEvidence(usual, shiftNs, blanks).withVariables(variables));
     }
     return new Verdict(
         id,
@@ -96,7 +97,9 @@ story.add(readEvidence(usual, shiftNs, blanks).withVariables(variables));
   }
 
   private static boolean writeTexts(Evidence entry, Evidence usual, ByteWriter out) {
-    if (!entry.from().equals(usual.from()) || !entry.to().equals(usual.to()) || !writeValues(entry.variables(), usual.variables(), out)) {
+    if (!entry.from().equals(usual.from())
+        || !entry.to().equals(usual.to())
+        || !writeValues(entry.variables(), usual.variables(), out)) {
       return false;
     }
     if (entry instanceof Evidence.Event event && usual instanceof Evidence.Event like) {

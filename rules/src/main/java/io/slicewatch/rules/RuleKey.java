@@ -69,7 +69,9 @@ public final class RuleKey {
       new TreeMap<>(rule.conditions()).values().forEach(condition -> condition.forEach(this::add));
     }
     for (Variable variable : rule.variables()) {
-      hash.putString(variable.isShown() ? "shown" : "var").putString(variable.name()).putString(variable.type().name());
+      hash.putString(variable.isShown() ? "shown" : "var")
+          .putString(variable.name())
+          .putString(variable.type().name());
       add(variable.initial());
     }
     for (Window window : rule.windows()) {

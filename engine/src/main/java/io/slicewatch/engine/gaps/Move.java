@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param before the variables that a failing line found
  * @param isCopy whether the step was tried on a copy, because the binding had no instance
  */
-record Move(int from, @Nullable Line line, Value[] message, Value[] before, World to, boolean isCopy) {
+record Move(
+    int from, @Nullable Line line, Value[] message, Value[] before, World to, boolean isCopy) {
   static final Value[] NO_MESSAGE = {};
 
   /** Nothing happens to a world. */
   static Move staying(World world) {
-    return new Move(world.isLive() ? world.state() : World.ABSENT, null, NO_MESSAGE, NO_MESSAGE, world, false);
+    return new Move(
+        world.isLive() ? world.state() : World.ABSENT, null, NO_MESSAGE, NO_MESSAGE, world, false);
   }
 
   boolean fails() {
@@ -44,6 +46,7 @@ record Move(int from, @Nullable Line line, Value[] message, Value[] before, Worl
   /** Returns this as the move of a copy, which most lines do not keep. */
   Move asCopy() {
     boolean kept = overflows() || (line != null && line.keepsCopy());
-    return new Move(from, line, message, before, kept ? to : World.NONE.restingOn(to.cause()), true);
+    return new Move(
+        from, line, message, before, kept ? to : World.NONE.restingOn(to.cause()), true);
   }
 }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.Variables;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
@@ -15,6 +14,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.rules.program.Variables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,8 +85,9 @@ public final class Rehearsal {
     List<Evidence> evidence = recollections.evidence();
     Occasion occasion = occasion(question);
     Variables variables = shape.version.variables();
-Map<String, String> shown = variables.shown(i -> outcome.inRow().before()[i].show(variables.type(i)));
-evidence.add(occasion.evidence(outcome.inRow()).withVariables(shown));
+    Map<String, String> shown =
+        variables.shown(i -> outcome.inRow().before()[i].show(variables.type(i)));
+    evidence.add(occasion.evidence(outcome.inRow()).withVariables(shown));
     return new Verdict(
         occasion.id(Verdict.Kind.VIOLATION, binding),
         Verdict.Kind.VIOLATION,

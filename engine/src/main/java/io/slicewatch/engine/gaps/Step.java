@@ -69,7 +69,8 @@ record Step(
     for (int i = first; i < moves.size() && shape.levels[level] == mask; i++) {
       Move move = moves.get(i);
       World to = move.to().owing(world.owed() + (counts && move.fails() ? 1 : 0));
-      moves.set(i, new Move(move.from(), move.line(), move.message(), move.before(), to, move.isCopy()));
+      moves.set(
+          i, new Move(move.from(), move.line(), move.message(), move.before(), to, move.isCopy()));
     }
   }
 
@@ -140,7 +141,13 @@ record Step(
     }
     if (reckoner.mayOverflow()) {
       moves.add(
-          new Move(state, null, Move.NO_MESSAGE, Move.NO_MESSAGE, World.OVERFLOWED.restingOn(world.cause()), false));
+          new Move(
+              state,
+              null,
+              Move.NO_MESSAGE,
+              Move.NO_MESSAGE,
+              World.OVERFLOWED.restingOn(world.cause()),
+              false));
     }
   }
 
@@ -169,7 +176,13 @@ record Step(
     for (int i = 0; failure != null && i < message.length; i++) {
       message[i] = Objects.requireNonNull(reckoner.value(failure.get(i), facts));
     }
-    return new Move(world.state(), line, message, failure == null ? Move.NO_MESSAGE : world.variables(), to, false);
+    return new Move(
+        world.state(),
+        line,
+        message,
+        failure == null ? Move.NO_MESSAGE : world.variables(),
+        to,
+        false);
   }
 
   private @Nullable Value deadlineNs(int state, Value[] variables, Reckoner reckoner) {

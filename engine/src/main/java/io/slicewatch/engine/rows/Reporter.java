@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.Frame;
-import java.util.Map;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
@@ -9,10 +7,12 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,13 @@ final class Reporter {
       Line line,
       Frame frame) {
     Map<String, String> shown = frame.shownBefore(line, table.run.rule.variables());
-    report(table, keys, row, route, timeNs, new Outcome(Verdict.Kind.VIOLATION, line.target(), frame.message(), shown));
+    report(
+        table,
+        keys,
+        row,
+        route,
+        timeNs,
+        new Outcome(Verdict.Kind.VIOLATION, line.target(), frame.message(), shown));
   }
 
   void overflow(Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs) {
@@ -93,7 +99,8 @@ final class Reporter {
     engine.races().weighLargeStep(route.rule().index(), binding, step, block.timeNs(event));
   }
 
-  private record Outcome(Verdict.Kind kind, int target, String message, Map<String, String> shown) {}
+  private record Outcome(
+      Verdict.Kind kind, int target, String message, Map<String, String> shown) {}
 
   private void report(
       Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Outcome outcome) {

@@ -1,16 +1,16 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.VerdictModel;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictModel;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -52,14 +52,16 @@ class EngineCasesTest {
 
   @Test
   void aTimeoutShowsTheFieldsThatItsRuleAsksFor() {
-    Rig rig = new Rig("""
-        event paid(order: key, amount: decimal, shop: text)
-        event shipped(order: key)
-        rule ships per order {
-          show amount, shop
-          expect paid followed by shipped within 30s
-        }
-        """);
+    Rig rig =
+        new Rig(
+            """
+            event paid(order: key, amount: decimal, shop: text)
+            event shipped(order: key)
+            rule ships per order {
+              show amount, shop
+              expect paid followed by shipped within 30s
+            }
+            """);
     rig.emit(SECOND, "paid", "order", "o1", "amount", new BigDecimal("12.5"), "shop", "Corner");
     rig.emit(SECOND + 1, "paid", "order", "o2", "amount", BigDecimal.ONE, "shop", "\"B\"");
     rig.advance(32 * SECOND);
@@ -71,32 +73,42 @@ class EngineCasesTest {
     VerdictModel model = new VerdictModel(first);
     ByteWriter blanks = new ByteWriter(64);
     assertThat(model.writeBlanks(second, blanks)).isTrue();
-    assertThat(model.fill(second.id(), second.timeNs(), new ByteReader(blanks.array(), 0, blanks.size())))
+    assertThat(
+            model.fill(
+                second.id(), second.timeNs(), new ByteReader(blanks.array(), 0, blanks.size())))
         .isEqualTo(second);
     ByteWriter line = new ByteWriter(64);
-    model.stencil().write(second.id().high(), second.id().low(), second.timeNs(),
-        new ByteReader(blanks.array(), 0, blanks.size()), line);
+    model
+        .stencil()
+        .write(
+            second.id().high(),
+            second.id().low(),
+            second.timeNs(),
+            new ByteReader(blanks.array(), 0, blanks.size()),
+            line);
     assertThat(line.toArray()).asString().isEqualTo(second.toJson() + "\n");
   }
 
   @Test
   void variablesAreShownAsTheFailingStepFoundThem() {
-    Rig rig = new Rig("""
-        event e(k: key, note: text)
-        rule r per k {
-          show count, last
-          var count: int = 0
-          var last: text = ""
-          var unasked: int = 0
-          state s {
-            on e if count == 1 set count = 0, last = note fail "again"
-            on e set count = count + 1, last = note
-          }
-        }
-        """);
+    Rig rig =
+        new Rig(
+            """
+            event e(k: key, note: text)
+            rule r per k {
+              show count, last
+              var count: int = 0
+              var last: text = ""
+              var unasked: int = 0
+              state s {
+                on e if count == 1 set count = 0, last = note fail "again"
+                on e set count = count + 1, last = note
+              }
+            }
+            """);
     rig.emit(SECOND, "e", "k", "a", "note", "first");
     rig.emit(2 * SECOND, "e", "k", "a", "note", "second");
-rig.advance(3 * SECOND);
+    rig.advance(3 * SECOND);
 
     assertThat(rig.verdicts.getFirst().evidence().getLast().variables())
         .isEqualTo(Map.of("count", "1", "last", "first"));

@@ -1,9 +1,9 @@
 package io.slicewatch.rules.program;
 
-import java.util.Map;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,8 +244,8 @@ public final class Frame {
         stagedTexts[i] = old;
       } else {
         long old = numbers[variables[i]];
-numbers[variables[i]] = stagedNumbers[i];
-stagedNumbers[i] = old;
+        numbers[variables[i]] = stagedNumbers[i];
+        stagedNumbers[i] = old;
       }
     }
   }

@@ -1,15 +1,15 @@
 package io.slicewatch.rules.program;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.wire.FieldType;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * A rule's variables. Each is a <em>number</em> (an int, a decimal in millionths, or a bool as 0 or
@@ -19,15 +19,16 @@ public final class Variables {
   private static final byte[] EMPTY = {};
 
   private final List<Variable> declared;
-private final int[] shown;
-private final FieldType[] types;
+  private final int[] shown;
+  private final FieldType[] types;
   private final long[] initialNumbers;
   private final byte[][] initialTexts;
 
   Variables(List<Variable> variables) {
     this.declared = variables;
-this.shown = IntStream.range(0, variables.size()).filter(i -> variables.get(i).isShown()).toArray();
-this.types = new FieldType[variables.size()];
+    this.shown =
+        IntStream.range(0, variables.size()).filter(i -> variables.get(i).isShown()).toArray();
+    this.types = new FieldType[variables.size()];
     this.initialNumbers = new long[types.length];
     this.initialTexts = new byte[types.length][];
     for (int i = 0; i < types.length; i++) {

@@ -38,10 +38,20 @@ final class Parser {
   private static final Set<String> ENDS_STATE = Set.of("event", "rule", "state", "}");
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
-  private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow", "show");
+  private static final Set<String> INFO =
+      Set.of("about", "owner", "severity", "runbook", "shadow", "show");
   private static final List<String> RULE_WORDS =
       List.of(
-          "state", "var", "window", "expect", "about", "owner", "severity", "runbook", "shadow", "show");
+          "state",
+          "var",
+          "window",
+          "expect",
+          "about",
+          "owner",
+          "severity",
+          "runbook",
+          "shadow",
+          "show");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -155,7 +165,7 @@ final class Parser {
     } while (tokens.accept(","));
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
-List<Token> shown = new ArrayList<>();
+    List<Token> shown = new ArrayList<>();
     Machine machine =
         new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
@@ -181,8 +191,10 @@ List<Token> shown = new ArrayList<>();
       Token word = tokens.take();
       Token value = word;
       if (word.is("show")) {
- do { shown.add(tokens.name("a variable or a field")); } while (tokens.accept(","));
- } else if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
+        do {
+          shown.add(tokens.name("a variable or a field"));
+        } while (tokens.accept(","));
+      } else if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
         value = tokens.take();
       } else if (!word.is("shadow")) {
         value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");

@@ -39,7 +39,7 @@ final class RuleChecker {
   private final List<String> parameters = new ArrayList<>();
   private final Triggers triggers;
   private final WindowChecker windows;
-private final Shown shown;
+  private final Shown shown;
   private final Map<String, EventDeclaration> declarations;
   private final Map<String, Expr> conditions = new HashMap<>();
   private final Map<String, EventSchema> ruleEvents = new LinkedHashMap<>();
@@ -63,7 +63,7 @@ private final Shown shown;
     this.errors = errors;
     this.triggers = new Triggers(parameters, events, brokenEvents, errors);
     this.shown = new Shown(declared, triggers, errors);
-this.windows = new WindowChecker(parameters, triggers, declarations, errors);
+    this.windows = new WindowChecker(parameters, triggers, declarations, errors);
   }
 
   /** The checked rule, or null if it has errors. */
@@ -73,7 +73,7 @@ this.windows = new WindowChecker(parameters, triggers, declarations, errors);
     declared.machine().variables().forEach(this::declareVariable);
     declared.machine().windows().forEach(this::declareWindow);
     declareEntryTimes();
-shown.declareFields(variables);
+    shown.declareFields(variables);
     List<State> states = new ArrayList<>();
     for (StateDecl state : declared.machine().states()) {
       states.add(state(state, states.isEmpty()));
@@ -168,7 +168,9 @@ shown.declareFields(variables);
     Token name = variable.variable().name();
     FieldType type = variable.variable().type();
     checkName("variable ", name);
-    add(new Variable(name.text(), type, initialValue(type, variable.initial()), shown.includes(name)));
+    add(
+        new Variable(
+            name.text(), type, initialValue(type, variable.initial()), shown.includes(name)));
   }
 
   private void declareWindow(Syntax.WindowDecl window) {
@@ -377,7 +379,7 @@ shown.declareFields(variables);
     }
     terms.assume(guard, true);
     List<Assignment> assignments = assignments(line, terms);
-assignments.addAll(shown.assignments(line, terms));
+    assignments.addAll(shown.assignments(line, terms));
     int target = Transition.STAY;
     if (line.target() != null) {
       target = line.target().is("done") ? Transition.DONE : stateIndex(line.target());

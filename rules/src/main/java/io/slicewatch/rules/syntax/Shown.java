@@ -1,20 +1,22 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.EventSchema;
-import io.slicewatch.rules.syntax.Syntax.LineDecl;
-import io.slicewatch.rules.syntax.Syntax.RuleDecl;
+import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition.Assignment;
 import io.slicewatch.rules.ast.Variable;
-import io.slicewatch.rules.ast.Expr;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.slicewatch.rules.syntax.Syntax.LineDecl;
+import io.slicewatch.rules.syntax.Syntax.RuleDecl;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The names after {@code show}. One that is a field becomes a variable, which the first state sets. */
+/**
+ * The names after {@code show}. One that is a field becomes a variable, which the first state sets.
+ */
 final class Shown {
   private final RuleDecl declared;
   private final Triggers triggers;
@@ -48,8 +50,12 @@ final class Shown {
     List<Assignment> assignments = new ArrayList<>();
     if (!fields.isEmpty() && openingLines().contains(line)) {
       fields.forEach((name, variable) -> {
-        Expr value = terms.check(new Syntax.Name(name), variable.type(), name.describe(),
-            "give it one type in all the events that start an instance");
+        Expr value =
+            terms.check(
+                new Syntax.Name(name),
+                variable.type(),
+                name.describe(),
+                "give it one type in all the events that start an instance");
         if (value != null) {
           assignments.add(new Assignment(variable, value));
         }
@@ -67,17 +73,20 @@ final class Shown {
   }
 
   private @Nullable FieldType typeOfField(Token name) {
-    List<EventSchema> events = openingLines().stream()
-        .flatMap(line -> line.events().stream())
-        .map(triggers::schema)
-        .filter(Objects::nonNull)
-        .toList();
+    List<EventSchema> events =
+        openingLines().stream()
+            .flatMap(line -> line.events().stream())
+            .map(triggers::schema)
+            .filter(Objects::nonNull)
+            .toList();
     if (!events.isEmpty() && events.stream().allMatch(event -> event.indexOf(name.text()) >= 0)) {
       return events.getFirst().fields().get(events.getFirst().indexOf(name.text())).type();
     }
     if (!declared.broken()) {
-      errors.add(name,
-          name.describe() + " is neither a variable, nor a field of every event that starts an instance",
+      errors.add(
+          name,
+          name.describe()
+              + " is neither a variable, nor a field of every event that starts an instance",
           "copy the value into a variable with 'set', and show that; a failing event's own fields are always shown");
     }
     return null;
