@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.wire.FieldType;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * A rule's variables. Each is a <em>number</em> (an int, a decimal in millionths, or a bool as 0 or
@@ -14,11 +18,16 @@ import java.util.List;
 public final class Variables {
   private static final byte[] EMPTY = {};
 
+  private final List<Variable> declared;
+  private final int[] shown;
   private final FieldType[] types;
   private final long[] initialNumbers;
   private final byte[][] initialTexts;
 
   Variables(List<Variable> variables) {
+    this.declared = variables;
+    this.shown =
+        IntStream.range(0, variables.size()).filter(i -> variables.get(i).isShown()).toArray();
     this.types = new FieldType[variables.size()];
     this.initialNumbers = new long[types.length];
     this.initialTexts = new byte[types.length][];
@@ -32,6 +41,18 @@ public final class Variables {
         case Expr.TextLiteral literal -> initialTexts[i] = literal.value().getBytes(UTF_8);
       }
     }
+  }
+
+  /** The names and values of those that the rule asks to show, given how to write one. */
+  public Map<String, String> shown(IntFunction<String> text) {
+    if (shown.length == 0) {
+      return Map.of();
+    }
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int variable : shown) {
+      values.put(declared.get(variable).name(), text.apply(variable));
+    }
+    return values;
   }
 
   public int count() {
