@@ -19,3 +19,6 @@ failover left one more lane on a survivor, where it stayed.
 ## Figures
 
 A rolling restart of real processes under load, on four busy cores: the worst alert for each node was 1.1 to 1.7 s late.
+
+Four nodes, then eight, then four, with 2,000 sources and all on four shared cores: no verdict was wrong. The worst alert was 5.7 s late in the halving. In the doubling it was 14.5 s, while
+four more JVMs warmed up on the same cores, and no lane that had sources moved. Neither has been timed with cores to spare.

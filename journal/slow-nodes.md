@@ -19,6 +19,12 @@ when it admits so and a sound node agrees. Its logs then leave, and it keeps its
 | The verdict comes before the failover does | On real processes the lossy primary evicted its backup first, and the worst alert was 9.3 s late. A copy whose node hears nobody well now waits 3 s |
 | Up to a third of the nodes may be slow, and one that has been well for 5 s makes room for the next | Eight nodes and their load on four crowded cores were each slow in turn. Logs moved over 100 times in 3 minutes, sources never caught up with their lanes, and 41,385 events were refused as late. Now nothing moves if another node has been slow in the last 30 s |
 
+## A slow leader
+
+A failover is decided in a second, but must be committed through the leader. If that is the lossy node, it takes three or four more. The simulator then showed alerts 7.8 s late, of which 3 s were the
+lane's own: after an outage of over 4 s it held its frontier for 3 s, for sources born meanwhile, and after a shorter one for 0.5 s. Emitters do not slow down at a stroke, so the wait now grows with the
+outage, from 0.5 s at 4 s to 3 s at 6.5 s. The commit itself is as slow as it was: followers keep a leader that any of them still hears.
+
 ## Figures
 
 Real processes on four busy cores, one run each.

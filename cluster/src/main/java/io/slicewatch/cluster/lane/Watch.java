@@ -33,9 +33,8 @@ final class Watch {
   /** A longer time between two commits is an outage, in which the lane heard nobody. */
   static final long OUTAGE_NS = 1_000_000_000;
 
-  // After an outage of the lane, the frontier waits for sources that were born during it. After a
-  // failover the
-  // wait is shorter, because emitters are still trying often and alerts are still nearly on time.
+  // After an outage of the lane, the frontier waits for sources that were born during it. Emitters
+  // try often in the time that a failover takes, and then less and less, so the wait grows.
   private static final long FAILOVER_NS = 4_000_000_000L;
   private static final long WAIT_AFTER_FAILOVER_NS = 500_000_000;
   private static final long WAIT_AFTER_OUTAGE_NS = 3_000_000_000L;
@@ -101,7 +100,11 @@ final class Watch {
       boolean sourcesMayWait = reconnections.areExpected(nowNs) || context.keepsClientsWaiting();
       listenedNs += sourcesMayWait ? 0 : Math.max(0, sinceNs);
     } else {
-      long waitNs = sinceNs <= FAILOVER_NS ? WAIT_AFTER_FAILOVER_NS : WAIT_AFTER_OUTAGE_NS;
+      long waitNs =
+          Math.clamp(
+              WAIT_AFTER_FAILOVER_NS + sinceNs - FAILOVER_NS,
+              WAIT_AFTER_FAILOVER_NS,
+              WAIT_AFTER_OUTAGE_NS);
       frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
     }
     lastCommitNs = inTouchNs;
