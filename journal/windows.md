@@ -19,3 +19,17 @@ The last won. A window's content depends on the trace alone, never on the rule's
 - A verdict is a violation only if the guards agree for every value in that range. Otherwise it is a suspect.
 - A lost event may have entered a window. That leaves a violation standing only where more events can only make it worse.
 - `at most N` keeps its ring of timestamps in the row up to 256, so such rules still get every analysis.
+
+## Cost
+
+Processor time for an event, in one engine with no sieve, at a million events a second of trace time and in blocks of 1,024.
+It is one run on a busy machine, so only the ratios mean much. The plain step adds to a variable.
+
+| Keys | Plain step | Sum of 1,000 | Sum of a million | Max of 1,000 | Max of a million |
+|---|---|---|---|---|---|
+| One | 134 ns | 395 ns | 369 ns | 429 ns | 625 ns |
+
+With 100,000 keys and 10 events in each window, a plain step took 396 ns, a sum 5,044 ns and a max 4,518 ns. The aim was
+three plain steps, which only a hot key comes near. A key that has one event in a block pays alone for decoding its last
+chunk and writing it back, and for the map's queue of expiry. No method has over 13% of the time. Appending in place,
+off the heap, is the next thing to try.

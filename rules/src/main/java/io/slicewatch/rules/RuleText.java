@@ -31,6 +31,7 @@ public final class RuleText {
   public static String rule(Rule rule) {
     StringBuilder out = new StringBuilder("rule ").append(rule.name());
     out.append(" per ").append(per(rule)).append(" {\n");
+    rule.variables().stream().filter(Variable::isShown).forEach(variable -> out.append("  show ").append(variable.name()).append('\n'));
     for (Variable variable : rule.variables()) {
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');

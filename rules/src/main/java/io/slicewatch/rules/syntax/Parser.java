@@ -199,7 +199,7 @@ final class Parser {
       } else if (!word.is("shadow")) {
         value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");
       }
-      if (given.put(word.text(), value.text()) != null) {
+      if (!word.is("show") && given.put(word.text(), value.text()) != null) {
         errors.add(word, word.describe() + " is given twice", "keep one");
       } else if (word.is("runbook") && !value.text().matches("https?://\\S+")) {
         errors.add(value, "a runbook is a link", "start it with https://");

@@ -61,7 +61,7 @@ export async function showLookup(page, query, signal) {
     if (target === location.hash) dispatchEvent(new HashChangeEvent('hashchange'));
     else location.hash = target;
   });
-  if (!keys.length) return;
+  if (!keys.length && parameters.length) return;
 
   const look = () => get('/v1/instances', [['rule', rule], ...keys.map((key) => ['key', key])]);
   const list = h('div');
