@@ -33,6 +33,7 @@ public final class RuleText {
     out.append(" per ").append(per(rule)).append(" {\n");
     rule.variables().stream().filter(Variable::isShown).forEach(variable -> out.append("  show ").append(variable.name()).append('\n'));
     for (Variable variable : rule.variables()) {
+      if (isShownField(rule, variable)) { continue; }
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');
     }
@@ -92,6 +93,7 @@ public final class RuleText {
     }
     separator = " set ";
     for (Transition.Assignment assignment : line.assignments()) {
+if (copiesShownField(assignment)) { continue; }
       out.append(separator).append(assignment.variable().name());
       out.append(" = ").append(expr(assignment.value()));
       separator = ", ";
@@ -100,6 +102,18 @@ public final class RuleText {
       out.append(" fail ").append(message(line.failure()));
     }
     return out.toString();
+  }
+
+  private static boolean isShownField(Rule rule, Variable variable) {
+    return rule.states().getFirst().on().stream()
+        .flatMap(line -> line.assignments().stream())
+        .anyMatch(each -> each.variable().name().equals(variable.name()) && copiesShownField(each));
+  }
+
+  /** Only {@code show} makes a variable with the name of a field. */
+  private static boolean copiesShownField(Transition.Assignment assignment) {
+    return assignment.value() instanceof Expr.FieldRef field
+        && field.name().equals(assignment.variable().name());
   }
 
   /** The start of a timer's line, such as {@code after 30s}. */

@@ -231,7 +231,7 @@ final class FormMachine {
             + (limit == 1 ? " more than once" : " more than " + limit + " times")
             + inWindow(windowNs);
     if (windowNs != 0 && limit > Rule.MAX_VARIABLES) {
-      Token count = name("_count");
+      Token count = name("times_in_window");
       machine
           .windows()
           .add(
