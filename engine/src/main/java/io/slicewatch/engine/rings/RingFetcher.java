@@ -99,7 +99,19 @@ final class RingFetcher {
     for (int i = 0; i < count; i++) {
       marks[i] |= Buckets.find(buckets[i], keyHashes[i]) != 0;
     }
-    for (int i = 0; other.hasFrozen() && i < count; i++) {
+    if (other.hasFrozen()) {
+      markFrozen(other, keyHashes, count, marks);
+    }
+  }
+
+  private void markFrozen(HashIndex other, int[] keyHashes, int count, boolean[] marks) {
+    for (int i = 0; i < count; i++) {
+      loaded[i] = other.touchFrozen(keyHashes[i], false);
+    }
+    for (int i = 0; i < count; i++) {
+      loaded[i] = other.touchFrozen(keyHashes[i], true);
+    }
+    for (int i = 0; i < count; i++) {
       marks[i] |= other.isFrozen(keyHashes[i]);
     }
   }
