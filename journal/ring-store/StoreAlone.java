@@ -24,7 +24,6 @@ public class StoreAlone {
   static Program program = Program.of(RuleSet.compile(RULES));
   static Sources sources = new Sources();
   static Engine engine; static RingStore rings;
-  static RingStore rings(Engine of) { return of.useRings(); }
   static long mix(long z) { z = (z ^ (z >>> 30)) * 0xbf58476d1ce4e5b9L; z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL; return z ^ (z >>> 31); }
   static final int W = 48;
   static byte[] bytes; static long[] hashes, places, times; static int[] at, src; static RowImage row = new RowImage();
@@ -73,7 +72,7 @@ public class StoreAlone {
   }
   public static void main(String[] x) {
     for (int i = 0; i < 40000; i++) sources.intern("service-" + i, i);
-    engine = Engine.create(program, PositionRange.ALL, sources, v -> {}); rings = rings(engine);
+    engine = Engine.create(program, PositionRange.ALL, sources, v -> {}); rings = engine.useRings();
     int cap = 4 * PASS; bytes = new byte[cap * W + 64]; hashes = new long[cap]; places = new long[cap]; times = new long[cap]; at = new int[cap]; src = new int[cap]; images = new long[4 * cap];
     ev(0, 1, 1); int H = program.latestType("hold").index(), C = program.latestType("capture").index();
     open = step(0, H, true, 5); captured = step(0, C, false, 6); child = step(1, H, true, 5); step(3, H, true, 5); sum = step(3, C, false, 6);
@@ -114,12 +113,14 @@ public class StoreAlone {
         Arrays.fill(t, 0); Arrays.fill(worst, 0); events = 0;
       }
     }
-    for (int round = 0; round < Integer.getInteger("snaps", 2); round++) {
+    for (int round = 0; round < Integer.getInteger("snaps", 4); round++) {
       double rows = engine.rows(); long s = System.nanoTime(); Snapshot snap = engine.snapshot(PositionRange.ALL); long start = System.nanoTime() - s, w = 0, rd = 0, size = 0, ww = 0, wr = 0;
-      Engine copy = Engine.create(program, PositionRange.ALL, new Sources(), v -> {}); if (!Boolean.getBoolean("off")) rings(copy); Restore restore = copy.restore();
+      Engine copy = Engine.create(program, PositionRange.ALL, new Sources(), v -> {}); if (round < 2) copy.useRings(); Restore restore = copy.restore();
       for (;;) { s = System.nanoTime(); byte[] c = snap.nextChunk(); long m = System.nanoTime(); w += m - s; ww = Math.max(ww, m - s); if (c == null) break; size += c.length; restore.add(c); long e = System.nanoTime() - m; rd += e; wr = Math.max(wr, e); }
       restore.finish(); boolean same = copy.rows() == engine.rows(); for (int k = 0; k < 4; k++) same &= copy.digest(k) == engine.digest(k);
-      System.out.printf("snapshot: start %.1f ms, %.1f B, write %.1f ns (%.1f), restore %.1f ns (%.1f), %.1f B after, same %s%n", start / 1e6, size / rows, w / rows, ww / 1e6, rd / rows, wr / 1e6, copy.bytes() / rows, same); copy.close();
+      System.out.printf("snapshot: start %.1f ms, %.1f B, write %.1f ns (%.1f), restore %.1f ns (%.1f), %.1f B after, same %s%n", start / 1e6, size / rows, w / rows, ww / 1e6, rd / rows, wr / 1e6, copy.bytes() / rows, same);
+      // The third round restores into the engine's rows, and the fourth writes those.
+      if (round == 2) { engine.close(); engine = copy; } else copy.close();
     }
   }
 }
