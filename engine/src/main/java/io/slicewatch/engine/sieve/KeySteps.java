@@ -338,8 +338,8 @@ final class KeySteps {
     return refused;
   }
 
-  /** Takes some rules again, once the pass is undone, up to a time that is no later. */
-  void takeAgain(BitSet rules, long untilNs) {
+  /** Takes some keys that have been undone again, for some rules and up to a time that is no later. */
+  void takeAgain(IntList heads, BitSet rules, long untilNs) {
     times = times.endingAt(untilNs);
     isSure = true;
     long[] among = new long[pass.entrances.length];
@@ -347,8 +347,8 @@ final class KeySteps {
       among[entrance] = pass.families[entrance].among(rules);
       pass.families[entrance].readCuts();
     }
-    for (int i = 0; i < window.headCount; i++) {
-      int head = window.heads[i];
+    for (int i = 0; i < heads.size(); i++) {
+      int head = heads.get(i);
       long members = among[window.entrances[head]] & ~forwarded.members(head);
       if (members != 0) {
         takeAgain(head, pass.families[window.entrances[head]], members);

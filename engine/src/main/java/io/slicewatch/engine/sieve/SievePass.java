@@ -15,6 +15,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -163,12 +164,10 @@ final class SievePass {
     });
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
-    if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window, terms);
-    }
+    IntList undone = behind.isEmpty() ? new IntList() : undo(behind, terms);
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
-        steps.takeAgain(rules, timeNs);
+        steps.takeAgain(undone, rules, timeNs);
       }
       PassTimes taken = times.endingAt(timeNs);
       int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
@@ -178,6 +177,27 @@ final class SievePass {
     if (behind.isEmpty() && steps.returning.size() > 0) {
       takeBack(steps, terms);
     }
+  }
+
+  /** Puts back the rows that may be ahead of some rules, and returns their keys. */
+  private IntList undo(BitSet behind, PassTerms terms) {
+    BitSet stayed = (BitSet) behind.clone();
+    reached.values().forEach(stayed::andNot);
+    long leastNs = stayed.isEmpty() ? Collections.min(reached.keySet()) : extent.cutNs();
+    boolean[] isBehind = new boolean[terms.families.length];
+    for (int id = 0; id < isBehind.length; id++) {
+      isBehind[id] = terms.families[id].among(behind) != 0;
+    }
+    BitSet keys = new BitSet();
+    for (int i = 0; i < window.headCount; i++) {
+      int head = window.heads[i];
+      boolean isLater = i >= window.aloneCount || window.timesNs[head] > leastNs;
+      keys.set(head, isBehind[window.entrances[head]] && isLater);
+    }
+    sieve.undoLog.undo(rings, window, terms, isBehind, keys);
+    IntList undone = new IntList();
+    keys.stream().forEach(undone::add);
+    return undone;
   }
 
   /** The engine gets the timers that do something, and all that may race with what is unseen. */
@@ -250,9 +270,13 @@ final class SievePass {
     Arrays.fill(fromNs, Long.MAX_VALUE);
     for (int position = 0; position < window.size; position++) {
       long timeNs = window.timesNs[position];
-      long latestNs = window.latestNs(position);
       int id = window.entrances[position];
-      if (times.isDue(timeNs) && latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
+      if (!times.isDue(timeNs)
+          || (timeNs >= fromNs[id] && timeNs + window.mostLateNs <= untilNs[id])) {
+        continue;
+      }
+      long latestNs = window.latestNs(position);
+      if (latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
         if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
           noteOverhang(terms, id, fromNs[id], untilNs[id]);
           fromNs[id] = timeNs;

@@ -5,6 +5,7 @@ import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The rows that a pass has changed, as they were at the cut. */
 final class UndoLog {
@@ -43,17 +44,27 @@ final class UndoLog {
     ended[endedCount++] = place << Integer.SIZE | head;
   }
 
-  /** Puts every row back. */
-  void undo(RingStore rings, MatchWindow window, PassTerms pass) {
+  /**
+   * Puts back the rows of some keys, and all that were copied in entrances that are behind, since a deadline may have passed in
+   * those. It adds them to the keys.
+   */
+  void undo(RingStore rings, MatchWindow window, PassTerms pass, boolean[] isBehind, BitSet heads) {
     RowImage row = new RowImage();
     for (int at = 0, words; at < used; at += 1 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
+      if (!isBehind[window.entrances[(int) images[at]]]) {
+        continue;
+      }
       System.arraycopy(images, at + 1, row.words, 0, words);
       put(rings, window, window.widest((int) images[at], pass), row);
+      heads.set((int) images[at]);
     }
     for (int i = 0; i < endedCount; i++) {
       int head = (int) ended[i];
+      if (!heads.get(head)) {
+        continue;
+      }
       row.shape = rings.families().entrance(window.entrances[head]).family.empty;
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
