@@ -172,10 +172,17 @@ final class StatusText {
     };
   }
 
+  private static String sievedShare(JsonNode rule) {
+    double sieved = rule.path("sieved_matches").asDouble(0);
+    return sieved == 0
+        ? ""
+        : " (%.1f%% sieved)".formatted(Math.min(100, 100 * sieved / rule.path("matches").asDouble()));
+  }
+
   private static String[] ruleRow(JsonNode rule) {
     return new String[] {
       text(rule.path("name")) + (rule.path("shadow").asBoolean() ? " (shadow)" : ""),
-      count(rule.path("matches")),
+      count(rule.path("matches")) + sievedShare(rule),
       rule.has("suspended") ? "suspended" : millis(rule.path("lag_ms")),
       count(rule.path("instances")) + (rule.path("partial").asBoolean() ? " or more" : ""),
       count(rule.path("steps_per_second")),

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.RuleVersion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,16 +167,15 @@ final class Reports {
     engine.stats().forEach(stats -> statsByRule.put(stats.rule(), stats));
     List<RuleStatus> rules = new ArrayList<>();
     for (RuleVersion rule : engine.program().rules()) {
-      long cutNs = engine.cutNs(rule.index());
-      if (cutNs < rule.untilNs()) {
-        rules.add(rule(rule, cutNs, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
+      if (engine.cutNs(rule.index()) < rule.untilNs()) {
+        rules.add(rule(engine, rule, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
       }
     }
     return rules;
   }
 
   private RuleStatus rule(
-      RuleVersion rule, long cutNs, @Nullable RuleStats stats, Frontiers.@Nullable Wait wait) {
+      Engine engine, RuleVersion rule, @Nullable RuleStats stats, Frontiers.@Nullable Wait wait) {
     Map<String, Long> byState = new LinkedHashMap<>();
     Map<String, Long> byAge = new LinkedHashMap<>();
     if (stats != null) {
@@ -188,11 +188,13 @@ final class Reports {
             stats.byAge()[age]);
       }
     }
+    Sieve sieve = engine.sieve();
     return new RuleStatus(
         rule.name(),
         rule.version(),
-        Math.max(0, cutNs),
+        Math.max(0, engine.cutNs(rule.index())),
         stats == null ? 0 : stats.matches(),
+        sieve == null ? 0 : sieve.taken(rule.index()),
         checker.shares().stepsPerSecond(rule.index()),
         checker.isInStorm(rule.index()),
         wait == null ? -1 : wait.lane(),

@@ -54,6 +54,7 @@ public record ShardStatus(
    * One version of a rule, in this copy.
    *
    * @param matches the events that it has matched since the copy started
+   * @param sievedMatches those of them that the sieve has kept from the engine
    * @param stepsPerSecond its work of late: see {@link RuleShares}
    * @param isInStorm whether it has more work or verdicts than its part of a turn
    * @param waitingLane the lane that holds the rule back, or -1
@@ -65,6 +66,7 @@ public record ShardStatus(
       String version,
       long cutNs,
       long matches,
+      long sievedMatches,
       double stepsPerSecond,
       boolean isInStorm,
       int waitingLane,

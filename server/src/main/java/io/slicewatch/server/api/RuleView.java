@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A rule as operators see it, over all of its versions that still have instances.
  *
  * @param matches the events that it has matched since its shards last started
+ * @param sievedMatches those of them that the sieve has kept from the engine
  * @param lagMs how far behind the cluster's time it has been judged
  * @param stepsPerSecond its work of late, in steps: events, timers, children, verdicts and doubt
  * @param waitsFor why it is further behind than its shards, if it is
@@ -28,6 +29,7 @@ record RuleView(
     String about,
     boolean shadow,
     long matches,
+    long sievedMatches,
     long instances,
     Map<String, Long> instancesByState,
     Map<String, Long> instancesByAge,
@@ -117,6 +119,7 @@ record RuleView(
         rule.info().about(),
         rule.info().shadow(),
         StatusReport.sum(parts, ShardStatus.RuleStatus::matches),
+        StatusReport.sum(parts, ShardStatus.RuleStatus::sievedMatches),
         StatusReport.sum(byState.values(), Long::longValue),
         byState,
         byAge,
