@@ -194,7 +194,7 @@ final class SievePass {
       boolean isLater = i >= window.aloneCount || window.timesNs[head] > leastNs;
       keys.set(head, isBehind[window.entrances[head]] && isLater);
     }
-    sieve.undoLog.undo(rings, window, terms, isBehind, keys);
+    sieve.undoLog.undo(rings, window, isBehind, keys);
     IntList undone = new IntList();
     keys.stream().forEach(undone::add);
     return undone;
