@@ -176,7 +176,8 @@ final class StatusText {
     double sieved = rule.path("sieved_matches").asDouble(0);
     return sieved == 0
         ? ""
-        : " (%.1f%% sieved)".formatted(Math.min(100, 100 * sieved / rule.path("matches").asDouble()));
+        : " (%.1f%% sieved)"
+            .formatted(Math.min(100, 100 * sieved / rule.path("matches").asDouble()));
   }
 
   private static String[] ruleRow(JsonNode rule) {

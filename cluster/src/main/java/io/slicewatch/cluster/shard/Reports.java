@@ -168,7 +168,8 @@ final class Reports {
     List<RuleStatus> rules = new ArrayList<>();
     for (RuleVersion rule : engine.program().rules()) {
       if (engine.cutNs(rule.index()) < rule.untilNs()) {
-        rules.add(rule(engine, rule, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
+        rules.add(
+            rule(engine, rule, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
       }
     }
     return rules;

@@ -53,7 +53,16 @@ public final class RowImage {
         : Timer.fixedDeadlineNs(words[2 * part.entered()], part.durationNs());
   }
 
-  /** No part is due before the time that this returns. */
+  /** How far a stamp's time may be off, and so a deadline that counts from it. */
+  public int errorNs(int stamp) {
+    return ErrorGrade.errorNs(grade((int) words[2 * stamp + 1]));
+  }
+
+  private long earliestNs(int stamp) {
+    return words[2 * stamp] - errorNs(stamp);
+  }
+
+  /** No part can truly be due before the time that this returns. */
   public long firstDeadlineNs() {
     long[] shortestNs = shape.shortestNs;
     if (shortestNs.length == 0) {
@@ -61,9 +70,9 @@ public final class RowImage {
     }
     // Nearly all rows have one or two stamps, and a loop would take twice as long for those.
     int last = shortestNs.length - 1;
-    long firstNs = Math.min(words[0] + shortestNs[0], words[2 * last] + shortestNs[last]);
+    long firstNs = Math.min(earliestNs(0) + shortestNs[0], earliestNs(last) + shortestNs[last]);
     for (int stamp = 1; stamp < last; stamp++) {
-      firstNs = Math.min(firstNs, words[2 * stamp] + shortestNs[stamp]);
+      firstNs = Math.min(firstNs, earliestNs(stamp) + shortestNs[stamp]);
     }
     return firstNs;
   }

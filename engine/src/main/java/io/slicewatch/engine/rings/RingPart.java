@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.Program;
@@ -91,6 +92,11 @@ final class RingPart {
 
   long deadlineNs(long row) {
     return timed < 0 ? Timer.NEVER : deadlineAfter(ring.timeNs(row, part.entered()));
+  }
+
+  /** The error grade of a deadline. */
+  int grade(long row) {
+    return RowImage.grade(ring.origin(row, part.entered()));
   }
 
   private long deadlineAfter(long enteredNs) {

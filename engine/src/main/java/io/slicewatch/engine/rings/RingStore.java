@@ -40,7 +40,7 @@ public final class RingStore {
   /** The place of no row. */
   public static final long NONE = 0;
 
-  /** An instance with a step whose time may be further off than this stays in the engine. */
+  /** A deadline that may be further off than this is left to the engine, and holds no cut back. */
   public static final int MOST_ERROR_NS = 1 << 26;
 
   final Engine engine;
@@ -371,12 +371,27 @@ public final class RingStore {
    */
   public boolean handOverDue(
       int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
+    return handOverDue(rule, afterNs, untilNs, states, 0, mostRows);
+  }
+
+  /** Does the same for those whose deadlines may be off by over {@link #MOST_ERROR_NS}. */
+  public boolean handOverBadlyTimed(int rule, long afterNs, long untilNs, int mostRows) {
+    return handOverDue(
+        rule, afterNs, untilNs, _ -> true, ErrorGrade.of(MOST_ERROR_NS) + 1, mostRows);
+  }
+
+  private boolean handOverDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, int leastGrade, int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
       if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
         boolean isDone =
             part.forEachDue(
-                afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit));
+                afterNs,
+                untilNs,
+                (page, number) ->
+                    part.grade(page.address(number)) < leastGrade
+                        || handOverIfAllowed(page, number, part.bit));
         leaving.flush();
         if (!isDone) {
           return false;

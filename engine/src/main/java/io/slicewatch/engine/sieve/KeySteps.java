@@ -274,7 +274,7 @@ final class KeySteps {
         nextNs = timeNs;
         break;
       } else if (timeNs > times.cutNs()) {
-        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.marginNs());
+        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.errorNs());
         refused = refused != 0 ? refused : step(position, members);
         if (refused != 0) {
           return refused;
@@ -287,7 +287,7 @@ final class KeySteps {
     } else if (!terms.mayOpen && place == RingStore.NONE && row.shape.members != 0) {
       return row.shape.members;
     }
-    long byNs = Math.max(times.untilNs(), previousNs + times.marginNs());
+    long byNs = Math.max(times.untilNs(), previousNs + times.errorNs());
     return passDeadlines(terms, members, previousNs, nextNs, byNs);
   }
 
@@ -325,11 +325,12 @@ final class KeySteps {
     for (ShapePart part : row.shape.parts) {
       long bit = members & row.shape.timed & 1L << part.member();
       long deadlineNs = row.deadlineNs(part);
-      if (bit != 0 && deadlineNs <= byNs) {
+      long errorNs = bit == 0 ? 0 : row.errorNs(part.entered());
+      if (bit != 0 && deadlineNs - errorNs <= byNs) {
         boolean isClear =
-            deadlineNs > Times.plus(previousNs, times.marginNs())
-                && deadlineNs < nextNs - times.marginNs()
-                && deadlineNs <= times.settledNs()
+            deadlineNs - errorNs > Times.plus(previousNs, times.errorNs())
+                && deadlineNs < nextNs - times.errorNs() - errorNs
+                && deadlineNs <= Math.min(times.untilNs(), times.settledNs() - errorNs)
                 && terms.family.endsSilently(part.member(), part.state());
         ended |= isClear ? bit : 0;
         refused |= isClear ? 0 : bit;
@@ -339,7 +340,9 @@ final class KeySteps {
     return refused;
   }
 
-  /** Takes some keys that have been undone again, for some rules and up to a time that is no later. */
+  /**
+   * Takes some keys that have been undone again, for some rules and up to a time that is no later.
+   */
   void takeAgain(IntList heads, BitSet rules, long untilNs) {
     times = times.endingAt(untilNs);
     isSure = true;

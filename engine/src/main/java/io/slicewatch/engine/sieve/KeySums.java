@@ -38,7 +38,7 @@ final class KeySums {
    * them. If it returns false they must be played one by one, and the row is spoilt.
    */
   boolean play(RowImage row, int count, PassTimes times) {
-    long byNs = times.untilNs() + times.marginNs();
+    long byNs = times.untilNs() + times.errorNs();
     int first = findEnds(count, times);
     if (first == MatchWindow.NONE
         || row.firstDeadlineNs() <= byNs

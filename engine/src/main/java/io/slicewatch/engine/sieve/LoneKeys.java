@@ -162,7 +162,7 @@ final class LoneKeys {
 
   private void step(Entrance entrance, FamilyTerms terms, long members, int count) {
     // A row with a deadline by then has a part that has expired, or may race with the event.
-    long byNs = Math.max(terms.latestCutNs, times.untilNs() + times.marginNs());
+    long byNs = Math.max(terms.latestCutNs, times.untilNs() + times.errorNs());
     for (int i = 0; i < count; i++) {
       isLeft[i] = isLeft[i] || !step(i, entrance, terms, members, byNs);
     }

@@ -11,9 +11,9 @@ import io.slicewatch.engine.order.Pass;
  * How far one pass goes, and which times in it are too near to something to be taken unseen.
  *
  * @param untilNs the events after the cut and up to this time are <em>due</em>
- * @param errorNs no event that the sieve takes, and no deadline in the rings, is further off
- * @param settledNs a deadline up to this time can race with no notice, and with no event that is
- *     not shown
+ * @param errorNs no event that is shown is further off
+ * @param settledNs what has truly happened by this time can race with no notice, and with no event
+ *     that is not shown
  */
 record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   /** With this many matches, more input is surely about to come. */
@@ -22,11 +22,10 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   /** Works out the times of a pass, and marks the matches that are odd because of theirs. */
   static PassTimes of(Pass pass, MatchWindow window, int storedErrorNs) {
     Pass.Extent extent = pass.extent();
-    int boundNs = Math.max(window.mostEarlyNs, window.mostLateNs);
     int errorNs =
-        Math.max(
-            storedErrorNs, ErrorGrade.errorNs(ErrorGrade.of(Math.min(boundNs, MOST_ERROR_NS))));
-    long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -errorNs);
+        ErrorGrade.errorNs(ErrorGrade.of(Math.max(window.mostEarlyNs, window.mostLateNs)));
+    int usualErrorNs = Math.min(Math.max(errorNs, storedErrorNs), MOST_ERROR_NS);
+    long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -usualErrorNs);
     // Going on to the last possible instant would hand over every row that is due in between.
     boolean stopsShort = window.size >= BUSY_MATCHES && safeNs > extent.cutNs();
     long untilNs = stopsShort ? Math.min(safeNs, extent.stopNs()) : extent.stopNs();
@@ -41,9 +40,9 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
         gapStartNs = notice.precedesEvents() ? Math.min(gapStartNs, notice.atNs()) : gapStartNs;
       }
     }
-    long settledNs = Math.min(safeNs, Math.min(noticeNs, gapStartNs - errorNs) - 1);
+    long settledNs = Math.min(extent.horizonNs(), noticeNs - 1);
     PassTimes times = new PassTimes(extent.cutNs(), untilNs, errorNs, settledNs);
-    if (boundNs > MOST_ERROR_NS || extent.afterNs() < 0 || settledNs < untilNs) {
+    if (extent.afterNs() < 0 || Times.plus(untilNs, window.mostLateNs) >= noticeNs) {
       times.markOdd(window, noticeNs, gapStartNs);
     }
     return times;
@@ -64,21 +63,14 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   private void markOdd(MatchWindow window, long noticeNs, long gapStartNs) {
     for (int position = 0; position < window.size; position++) {
       long timeNs = window.timesNs[position];
-      long latestNs = window.latestNs(position);
+      boolean isNear = isDue(timeNs) && timeNs + window.mostLateNs >= noticeNs;
       window.isOdd[position] |=
-          timeNs < 0
-              || Math.max(latestNs - timeNs, timeNs - window.earliestNs(position)) > MOST_ERROR_NS
-              || (isDue(timeNs) && (timeNs >= noticeNs || latestNs >= gapStartNs));
+          timeNs < 0 || (isNear && (timeNs >= noticeNs || window.latestNs(position) >= gapStartNs));
     }
   }
 
   boolean isDue(long timeNs) {
     return timeNs > cutNs && timeNs <= untilNs;
-  }
-
-  /** An event and a deadline that are further apart than this do not race. */
-  long marginNs() {
-    return 2L * errorNs;
   }
 
   PassTimes endingAt(long earlierNs) {

@@ -203,7 +203,10 @@ final class SievePass {
   /** The engine gets the timers that do something, and all that may race with what is unseen. */
   private void handOverDue(FamilyTerms terms, PassTimes times) {
     long cutNs = times.cutNs();
-    long settledNs = Math.clamp(times.settledNs(), cutNs, times.untilNs());
+    int errorNs = rings.worstErrorNs();
+    int usualNs = Math.min(errorNs, RingStore.MOST_ERROR_NS);
+    long settledNs = Math.clamp(Times.plus(times.settledNs(), -usualNs), cutNs, times.untilNs());
+    long surelyNs = Math.clamp(Times.plus(times.settledNs(), -errorNs), cutNs, settledNs);
     for (long rest = terms.active; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       int rule = terms.rule(member);
@@ -215,11 +218,13 @@ final class SievePass {
           rings.handOverDue(
                   rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
               && (settledNs == times.untilNs()
-                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
+                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most))
+              && (surelyNs == settledNs
+                  || rings.handOverBadlyTimed(rule, surelyNs, settledNs, most));
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (times.errorNs() > 0 && rings.hasDue(rule, cutNs, settledNs));
+      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.hasDue(rule, cutNs, settledNs));
     }
   }
 
