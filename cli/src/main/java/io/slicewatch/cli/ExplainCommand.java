@@ -79,7 +79,8 @@ final class ExplainCommand implements Callable<Integer> {
       out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
     }
     if (version.hasWindows()) {
-      out.append("- Its windows also keep a time, and any value, for each event that is in them.\n");
+      out.append(
+          "- Its windows also keep a time, and any value, for each event that is in them.\n");
     }
     sieve(version, families).forEach(line -> out.append("- ").append(line).append(".\n"));
     out.append("- Version ").append(version.version()).append(".\n");

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import tools.jackson.databind.JsonNode;
 
-/** Optional fields, records that are several events, windows and {@code show}, as clients meet them. */
+/**
+ * Optional fields, records that are several events, windows and {@code show}, as clients meet them.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RecordsAndWindowsTest {
   private static final String RULES =
@@ -59,11 +61,12 @@ class RecordsAndWindowsTest {
     try (Emitter old = connect("old", without);
         Emitter strict = connect("strict", always);
         Emitter lax = connect("lax", optional)) {
-      assertThat(List.of(
-              old.event(without).set("id", "a").emit(),
-              strict.event(always).set("id", "b").set("country", "FR").emit(),
-              lax.event(optional).set("id", "c").set("country", "").emit(),
-              lax.event(optional).set("id", "d").emit()))
+      assertThat(
+              List.of(
+                  old.event(without).set("id", "a").emit(),
+                  strict.event(always).set("id", "b").set("country", "FR").emit(),
+                  lax.event(optional).set("id", "c").set("country", "").emit(),
+                  lax.event(optional).set("id", "d").emit()))
           .containsOnly(EmitStatus.BUFFERED);
     }
 

@@ -31,9 +31,13 @@ public final class RuleText {
   public static String rule(Rule rule) {
     StringBuilder out = new StringBuilder("rule ").append(rule.name());
     out.append(" per ").append(per(rule)).append(" {\n");
-    rule.variables().stream().filter(Variable::isShown).forEach(variable -> out.append("  show ").append(variable.name()).append('\n'));
+    rule.variables().stream()
+        .filter(Variable::isShown)
+        .forEach(variable -> out.append("  show ").append(variable.name()).append('\n'));
     for (Variable variable : rule.variables()) {
-      if (isShownField(rule, variable)) { continue; }
+      if (isShownField(rule, variable)) {
+        continue;
+      }
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');
     }
@@ -93,7 +97,9 @@ public final class RuleText {
     }
     separator = " set ";
     for (Transition.Assignment assignment : line.assignments()) {
-if (copiesShownField(assignment)) { continue; }
+      if (copiesShownField(assignment)) {
+        continue;
+      }
       out.append(separator).append(assignment.variable().name());
       out.append(" = ").append(expr(assignment.value()));
       separator = ", ";
