@@ -112,7 +112,7 @@ final class ClockHistory {
   // How far the offset is known to have risen, or if negative fallen, before the first reading.
   private long movedBeforeNs;
 
-  private boolean mayHaveStopped;
+  private long stopSeenNs = Long.MIN_VALUE;
   private final Slews slews;
 
   ClockHistory(LongSupplier monotonicNs, LongSupplier unslewedNs) {
@@ -153,9 +153,12 @@ final class ClockHistory {
     movedBeforeNs = riseNs;
   }
 
-  /** Notes that the next reading may follow a stop, even if it leaves little room for one. */
-  void expectStop() {
-    mayHaveStopped = true;
+  /**
+   * Notes that the clock may have stopped before a moment, even if readings leave little room for
+   * that. A reading that was under way then may have been taken on either side of the stop.
+   */
+  void expectStop(long seenNs) {
+    stopSeenNs = seenNs;
   }
 
   boolean confirms(long monotonicNs) {
@@ -186,6 +189,7 @@ final class ClockHistory {
 
   /** Adds a reading that was asked for after all the others, and overrules any that it must. */
   void add(long askedNs, long answeredNs, long lowNs, long highNs) {
+    boolean mayHaveStopped = !isEmpty() && lastAskedNs() < stopSeenNs;
     boolean behind = !isEmpty() && highNs < lowAt(askedNs);
     boolean agrees = !isEmpty() && !behind && lowNs <= likelyHighAt(answeredNs);
     boolean ranOn = agrees && !mayHaveStopped && highNs - lowAt(askedNs) < SHORTEST_STOP_NS;
@@ -198,7 +202,6 @@ final class ClockHistory {
             ranOn ? Math.min(highNs, last().highAt(askedNs)) : highNs);
     reading.followsStop = mayHaveStopped;
     reading.slewedNs = slews.look();
-    mayHaveStopped = false;
     int count = readings.size();
     if (agrees
         && !last().followsStop

@@ -183,7 +183,7 @@ public final class ClusterTime {
     }
     long wallLeadNs = platform.wallNs() - platform.monotonicNs();
     if (measured && wallLeadNs - wallLeadAtReadingNs > LEAST_VISIBLE_STOP_NS) {
-      history.expectStop();
+      history.expectStop(answeredNs);
     }
     wallLeadAtReadingNs = wallLeadNs;
     history.add(askedNs, answeredNs, lowNs, highNs);
