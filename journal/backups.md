@@ -11,6 +11,9 @@ The only backup was a copy of every data folder at one moment, which takes a sto
 
 Verdicts are not in it. They can be exported.
 
+A restore is two requests, so it must bear repeating. At first the cluster remembered only whose backup it had taken. A model that tested it found that a second, newer backup was then reported
+as restored though its revocations were not, and that an old one silently undid later edits of rules (N950). Now the cluster remembers a hash of the contents, and takes a repeat only while it has no other rules.
+
 ## Giving up disks
 
 With both copies of a log destroyed, the cluster waited for ever, unless the operator started empty nodes in their names and vouched for them. `node give-up` hands what only those disks held to a

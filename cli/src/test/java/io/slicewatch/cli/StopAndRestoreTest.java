@@ -43,6 +43,7 @@ class StopAndRestoreTest {
   @Test
   void aRestoredClusterHasTheRulesAndDestinationsAndDoubtsThePast() throws IOException {
     String backup = folder.resolve("backup.json").toString();
+    String earlier = folder.resolve("earlier.json").toString();
     Path rules = Files.writeString(folder.resolve("all.rules"), RULES);
     try (WebhookInbox inbox = new WebhookInbox()) {
       try (ScratchCluster old = new ScratchCluster(2, LocalCluster.freePorts(2))) {
@@ -50,6 +51,7 @@ class StopAndRestoreTest {
         post(old, "pay", "paid-before");
         post(old, "alarm", "moves-the-cursor");
         eventually(() -> verdicts(old, "moves-the-cursor"), found -> !found.isEmpty());
+        run(old, "backup", earlier).outIfOk();
         run(old, "destinations", "add", "hook", "--webhook", inbox.url()).outIfOk();
         run(old, "backup", backup).outIfOk();
 
@@ -68,6 +70,12 @@ class StopAndRestoreTest {
         assertThat(eventually(() -> verdicts(fresh, "paid-before"), found -> !found.isEmpty()))
             .allMatch(verdict -> verdict.path("suspect").asBoolean(false));
         eventually(() -> inbox.got("rings"), got -> got);
+
+        run(fresh, "restore", backup).outIfOk();
+        assertThat(run(fresh, "restore", earlier).err()).contains("was restored before");
+        Files.writeString(rules, RULES.replace("within 1h", "within 2h"));
+        run(fresh, "rules", "apply", "--fresh", rules.toString()).outIfOk();
+        assertThat(run(fresh, "restore", backup).err()).contains("was restored before");
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.slicewatch.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -16,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -81,7 +84,8 @@ final class BackupRoutes {
     if (!files.isEmpty()) {
       cluster.control(new Request.ApplyRules(files, false, true), Reply.Applied.class);
     }
-    cluster.control(new Request.Succeed(settings), Reply.Done.class);
+    String name = UUID.nameUUIDFromBytes(backup.toString().getBytes(UTF_8)).toString();
+    cluster.control(new Request.Succeed(name, settings, files), Reply.Done.class);
     if (!files.isEmpty()) {
       cluster.control(new Request.ApplyRules(files, false, false), Reply.Applied.class);
     }

@@ -127,8 +127,11 @@ public sealed interface Request extends Message {
   /**
    * Gives a new cluster the settings of one that is lost, whose events are a past that no rule here
    * has seen. Answered with {@link Reply.Done}.
+   *
+   * @param backup names the backup's contents, so that a repeat can be told from another backup
+   * @param ruleFiles those that are applied next
    */
-  record Succeed(Settings earlier) implements Request {}
+  record Succeed(String backup, Settings earlier, Map<String, String> ruleFiles) implements Request {}
 
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that

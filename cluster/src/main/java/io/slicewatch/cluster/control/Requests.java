@@ -23,7 +23,6 @@ import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +118,7 @@ final class Requests {
       case Request.Drain drain -> drain(map, drain);
       case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
       case Request.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
-      case Request.Succeed restore -> succeed(map, restore.earlier());
+      case Request.Succeed restore -> succeed(map, restore);
       case Request.SetValue set -> setValue(map, set);
       case Request.CatchUp _ -> new Reply.Done("the node is up to date");
       case Request.Shuffle shuffle -> shuffle(map, shuffle);
@@ -263,13 +262,17 @@ final class Requests {
   }
 
   /** With no lanes, a change of rules would be in force with no past. */
-  private Reply succeed(ClusterMap map, Settings earlier) {
+  private Reply succeed(ClusterMap map, Request.Succeed request) {
     Settings own = map.settings();
-    String source = HexFormat.of().toHexDigits(earlier.clusterId());
-    if (source.equals(own.values().get(Settings.RESTORED_FROM))) {
+    Settings earlier = request.earlier();
+    String restored = own.values().get(Settings.RESTORED_FROM);
+    List<Map<String, String>> texts =
+        map.changes().stream().map(Change::ruleFiles).filter(files -> !files.isEmpty()).toList();
+    if (request.backup().equals(restored) && texts.stream().allMatch(request.ruleFiles()::equals)) {
       return new Reply.Done("the settings have been restored already");
-    } else if (own.clusterId() == earlier.clusterId()
-        || map.changes().stream().anyMatch(change -> !change.ruleFiles().isEmpty())) {
+    } else if (restored != null) {
+      return refuse("nothing was restored: this cluster was restored before, so found a new one");
+    } else if (own.clusterId() == earlier.clusterId() || !texts.isEmpty()) {
       return refuse(
           "nothing was restored: a backup goes into a new cluster, which has had no rules");
     } else if (map.logs().isEmpty()) {
@@ -277,7 +280,7 @@ final class Requests {
     }
     Map<String, String> values = new TreeMap<>(earlier.values());
     values.putAll(own.values());
-    values.put(Settings.RESTORED_FROM, source);
+    values.put(Settings.RESTORED_FROM, request.backup());
     draft.set(
         map.with(
             new Settings(

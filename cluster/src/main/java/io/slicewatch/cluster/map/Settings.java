@@ -16,7 +16,7 @@ import java.util.TreeMap;
 public record Settings(
     long clusterId, long sourceWaitNs, long verdictRetentionNs, Map<String, String> values) {
 
-  /** Among the values: the ID of the cluster from whose backup this one was restored. */
+  /** Among the values: a name for the backup from which this cluster was restored. */
   public static final String RESTORED_FROM = "restored-from";
 
   public static Settings defaults(long clusterId) {
