@@ -68,7 +68,7 @@ public final class VerdictBatch {
   }
 
   /** Such a batch is no part of a storm. It passes those that wait, and has room apart. */
-  static boolean isSmall(byte[] batch) {
+  public static boolean isSmall(byte[] batch) {
     return batch.length <= SMALL_BYTES;
   }
 

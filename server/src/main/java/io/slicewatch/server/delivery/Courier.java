@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.util.concurrent.Semaphore;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
@@ -28,9 +29,15 @@ final class Courier implements Runnable {
   static final int SHARE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 64 << 10, 1 << 20);
 
+  /** A share is one batch of a storm, and a round trip for each is too slow to keep up with it. */
+  private static final int LARGE_PAGE_BYTES = 16 * SHARE_BYTES;
+
+  private static final Semaphore LARGE_PAGES = new Semaphore(2);
+
   private static final Duration READ_WAIT = Duration.ofSeconds(1);
   private static final Duration MAX_GATHERING = Duration.ofSeconds(2);
 
+  private static final Duration PASSING_OVER = Duration.ofMillis(300);
   private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final Duration SURVEY_EVERY = Duration.ofSeconds(5);
 
@@ -49,6 +56,7 @@ final class Courier implements Runnable {
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
   private int failuresInARow;
+  private boolean isBehind;
 
   Courier(
       VerdictLog log,
@@ -120,31 +128,41 @@ final class Courier implements Runnable {
     }
   }
 
-  /** Reads up to the end of the log, and tells whether it passed any verdict, taken or not. */
+  /**
+   * Reads up to the end of the log, and tells whether it passed any verdict, taken or not. What is
+   * due waits only briefly for a storm that is not for this destination.
+   */
   private boolean gather(Backlog backlog, Receiver receiver) throws InterruptedException {
-    long untilNanos = System.nanoTime() + MAX_GATHERING.toNanos();
+    long startNanos = System.nanoTime();
+    long untilNanos = startNanos + MAX_GATHERING.toNanos();
     boolean anyVerdict = false;
     for (boolean more = true; more && System.nanoTime() - untilNanos < 0; ) {
       long cursor = backlog.cursor();
       long waitNs = backlog.isDue(System.nanoTime()) ? 0 : READ_WAIT.toNanos();
-      VerdictMessage.Page page;
+      boolean isLarge = isBehind && LARGE_PAGES.tryAcquire();
       try {
-        page = log.read(VerdictMessage.Read.inOrder(cursor, SHARE_BYTES, waitNs));
+        int bytes = isLarge ? LARGE_PAGE_BYTES : SHARE_BYTES;
+        VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, bytes, waitNs));
+        if (page.skipsVerdictsFrom(cursor)) {
+          noteMissing(page, Math.max(cursor, Math.max(told, missingUpTo)), backlog);
+          backlog.reach(page.from());
+          anyVerdict = true;
+        }
+        boolean isForOthers = false;
+        for (byte[] batch : page.batches()) {
+          isForOthers = !take(batch, page, backlog, receiver) && !VerdictBatch.isSmall(batch);
+          anyVerdict = true;
+        }
+        backlog.reach(page.next());
+        isBehind = page.next() < page.end();
+        boolean isEnough = isForOthers && System.nanoTime() - startNanos > PASSING_OVER.toNanos();
+        more = (isBehind && !isEnough) || !backlog.isDue(System.nanoTime());
       } catch (HttpFailure unavailable) {
         Thread.sleep(Pacing.SHORTEST_PAUSE);
         break;
+      } finally {
+        LARGE_PAGES.release(isLarge ? 1 : 0);
       }
-      if (page.skipsVerdictsFrom(cursor)) {
-        noteMissing(page, Math.max(cursor, Math.max(told, missingUpTo)), backlog);
-        backlog.reach(page.from());
-        anyVerdict = true;
-      }
-      for (byte[] batch : page.batches()) {
-        take(batch, page, backlog, receiver);
-        anyVerdict = true;
-      }
-      backlog.reach(page.next());
-      more = page.next() < page.end() || !backlog.isDue(System.nanoTime());
     }
     return anyVerdict;
   }
@@ -169,11 +187,14 @@ final class Courier implements Runnable {
     }
   }
 
-  private void take(byte[] bytes, VerdictMessage.Page page, Backlog backlog, Receiver receiver) {
+  /** Tells whether any of a batch's verdicts is for this destination. */
+  private boolean take(byte[] bytes, VerdictMessage.Page page, Backlog backlog, Receiver receiver) {
+    boolean any = false;
     try {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = destination.subjectOf(model);
+        any |= subject != null;
         if (subject == Subject.WITHDRAWALS) {
           Verdict withdrawal = batch.verdict();
           receiver.withdrawn(withdrawal, page.from());
@@ -187,6 +208,7 @@ final class Courier implements Runnable {
       String summary = "some verdicts after cursor " + page.from() + " cannot be read";
       backlog.lose(new Loss("unreadable", page.from(), page.next(), null, summary));
     }
+    return any;
   }
 
   /** Tries one notification until it is accepted or set aside, and returns how long to rest. */
