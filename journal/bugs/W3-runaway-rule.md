@@ -24,6 +24,10 @@ the rule is probably interrupted there before it settles on short steps.
 
 `WaitingVerdictsTest` demanded every verdict of a runaway up to its removal. It now replaces the rule in place of removing it, and demands the same.
 
+**Late notifications.** With the log capped, the other rule's alerts were stored at once, and reached Alertmanager up to 6 s later. A courier read one batch of the storm for each round trip, and gathered for 2 s before it sent anything.
+It now reads pages of 16 times that while it is behind, and passes over a storm that is not its own for only 0.3 s at a time. Its reads also waited 0.1 to 0.4 s each while the log read old verdicts back into its index, which now goes in pieces a quarter as large.
+Letting small batches pass, as `alerts --follow` does, was not built: a notification names the range of cursors that holds its verdicts, and a withdrawal could pass its violation.
+
 A runaway that nobody removes is now [suspended](../shares.md), and never slows intake.
 
 **Left.** Until then it holds up its shards' checkpoints.

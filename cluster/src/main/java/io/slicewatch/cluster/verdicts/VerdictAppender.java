@@ -25,7 +25,10 @@ final class VerdictAppender {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictAppender.class);
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final int MAX_BATCHES = 20_000;
-  private static final int READ_BACK_BYTES = 2 << 20;
+
+  /** Readers wait while this much is put into the index. */
+  private static final int READ_BACK_BYTES = 512 << 10;
+
   private static final int MAX_READS = 4;
 
   /** What the index's directory takes for each page, in memory or not. */
