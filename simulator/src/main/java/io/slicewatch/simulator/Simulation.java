@@ -57,6 +57,9 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
+  /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
+  private static final long WHOLE_LANGUAGE = 1_000_000_000;
+
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
@@ -91,7 +94,8 @@ public final class Simulation {
     this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
-            .map(fate -> new Tenant(fate, world.newRandom(), !overloads))
+            .map(fate ->
+                new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
             .toList();
     this.cluster =
         new SimulatedCluster(

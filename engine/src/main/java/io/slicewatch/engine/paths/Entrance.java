@@ -28,15 +28,20 @@ public final class Entrance {
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
   private EventType eventType;
+  private boolean isWide;
   private long members;
   private long steadyMembers;
+  private long steadyOpeners;
 
   Entrance(int id, RuleFamily family, int slot, Route route) {
     this.id = id;
     this.family = family;
     this.slot = slot;
     this.type = route.type().index();
-    this.isWhole = route.mask() == route.rule().fullMask();
+    this.isWhole =
+        route.rule().fullMask() == family.fullMask()
+            ? route.mask() == family.fullMask()
+            : (route.mask() >>> family.ownParameter() & 1) != 0;
     this.mask = isWhole ? family.fullMask() : route.mask();
     this.anyRoute = route;
     this.eventType = route.type();
@@ -44,30 +49,40 @@ public final class Entrance {
 
   void disconnect() {
     connections.clear();
+    isWide = false;
     members = 0;
     steadyMembers = 0;
+    steadyOpeners = 0;
     steadyFromNs = 0;
   }
 
   void connect(int member, Route route) {
     connections.add(new Connection(member, route));
-    anyRoute = isWide() && (family.wide >>> member & 1) == 0 ? anyRoute : route;
+    boolean hasWideKeys =
+        (family.wide >>> member & 1) != 0 && route.mask() != 1 << family.ownParameter();
+    anyRoute = isWide && !hasWideKeys ? anyRoute : route;
+    isWide |= hasWideKeys;
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
+    boolean opens = isWhole && route.rule().drainFromNs() == Long.MAX_VALUE;
+    steadyOpeners |= opens ? steadyMembers & 1L << member : 0;
     for (long changeNs : new long[] {route.fromNs(), route.untilNs(), route.rule().drainFromNs()}) {
       steadyFromNs = changeNs == Long.MAX_VALUE ? steadyFromNs : Math.max(steadyFromNs, changeNs);
     }
   }
 
-  /** Whether its events bind every parameter. Any other is a parent's event. */
+  /** Whether its events bind the family's keys. Any other is a parent's event. */
   public boolean isWhole() {
     return isWhole;
   }
 
-  /** Whether it reaches a {@linkplain RuleFamily#wide wide} member. */
+  /**
+   * Whether it reaches a {@linkplain RuleFamily#wide wide} member with other keys than the
+   * family's.
+   */
   public boolean isWide() {
-    return (members & family.wide) != 0;
+    return isWide;
   }
 
   /** Whether its events change no instance of any member, and so are spread over positions. */
@@ -85,6 +100,11 @@ public final class Entrance {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
   }
 
+  /** From this time on, every accepted event applies to some member. */
+  public long openFromNs() {
+    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
+  }
+
   private long membersEarlier(long timeNs) {
     long applying = 0;
     for (Connection each : connections) {
@@ -95,6 +115,10 @@ public final class Entrance {
 
   /** Those of them that make fresh instances then. */
   long openersAt(long timeNs) {
+    return timeNs >= steadyFromNs ? steadyOpeners : openersEarlier(timeNs);
+  }
+
+  private long openersEarlier(long timeNs) {
     long openers = 0;
     for (Connection each : connections) {
       openers |= timeNs < each.route.rule().drainFromNs() ? 1L << each.member : 0;

@@ -6,13 +6,19 @@ import io.slicewatch.engine.memory.HashIndex;
 public interface EngineRows {
   boolean hasAny(int rule);
 
-  /** Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys. */
-  HashIndex index(int rule);
+  /**
+   * Returns the index of a rule that {@link #hasAny}, by the hashes of its rows' keys in a mask
+   * that one of its events binds.
+   */
+  HashIndex index(int rule, int mask);
 
   /** The hash is that of the keys, as {@link io.slicewatch.engine.Binding#hash} gives it. */
   boolean mayHave(int rule, int hash);
 
   boolean has(int rule, byte[] key, int at);
+
+  /** Brings into the cache what it takes to add rows with the first so many of some hashes. */
+  void fetch(int rule, int[] hashes, int count);
 
   /** Gives a row to an instance whose binding has none. */
   void add(RingInstance instance);

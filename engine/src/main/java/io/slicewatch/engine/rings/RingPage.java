@@ -48,9 +48,6 @@ final class RingPage {
   final int bytes;
   final int capacity;
 
-  /** Pages are made in order of this. */
-  final long serial;
-
   /** For each timed stamp: the least time here, the greatest, and the least from here on. */
   private final long[] boundsNs;
 
@@ -66,11 +63,14 @@ final class RingPage {
   /** What {@link #rows} was when the tidier last came by. */
   int rowsLastSeen = -1;
 
-  /** A bit for each error grade that a stamp here has had. */
+  /** A bit for each error grade that a stamp here has had, if the rows have deadlines. */
   int grades;
 
   /** What {@link RingPages#clock} was when the last row was added. */
   long filledAt;
+
+  /** How many pages there had been when this one was made, or one of its rows last changed. */
+  long usedAt;
 
   boolean isDropped;
 
@@ -86,7 +86,7 @@ final class RingPage {
     this.ring = ring;
     this.id = id;
     this.rowBytes = ring.rowBytes;
-    this.serial = serial;
+    this.usedAt = serial;
     this.bytes = bytes;
     // Comparing a key may read a word past it.
     this.capacity = (bytes - 2 * Long.BYTES) / (ring.rowBytes + filterBytes);

@@ -48,6 +48,7 @@ public final class RingStore {
   final RingPages pages;
   final HashIndex index;
   final RingFetcher fetcher;
+  final HandOverQueue leaving = new HandOverQueue(this);
   final List<RowRing> rings = new ArrayList<>();
   Program program;
 
@@ -230,6 +231,7 @@ public final class RingStore {
 
   void end(RingPage page, int number, long hashes) {
     page.end(number, hashes);
+    page.usedAt = pages.serials();
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -241,6 +243,7 @@ public final class RingStore {
   }
 
   void overwrite(RingPage page, long row, long[] words, long hashes) {
+    page.usedAt = pages.serials();
     page.removeTerms(row, hashes);
     pages.write(page, row, words);
     page.addTerms(row, words, hashes);
@@ -350,13 +353,6 @@ public final class RingStore {
     return put(hash, place, keys, at, RowKey.length(keys, at, ring.ownMask), image, wide);
   }
 
-  /** Does the same for a row that was not found by its hash. */
-  void handOver(RingPage page, int number, long members) {
-    rowKey.load(page.ring, page.address(number));
-    long place = Integer.toUnsignedLong(RingPages.ref(page, number));
-    handOver(rowKey.rowHash(page.ring, program), place, members);
-  }
-
   /**
    * Hands over some members' instances that have a parent's keys.
    *
@@ -377,12 +373,14 @@ public final class RingStore {
       int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
-      if (part.ring.rows > 0
-          && part.hasTimer()
-          && states.test(part.part.state())
-          && !part.forEachDue(
-              afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit))) {
-        return false;
+      if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
+        boolean isDone =
+            part.forEachDue(
+                afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit));
+        leaving.flush();
+        if (!isDone) {
+          return false;
+        }
       }
     }
     return true;
@@ -392,7 +390,7 @@ public final class RingStore {
     if (rowsLeft-- <= 0) {
       return false;
     }
-    handOver(page, number, members);
+    leaving.add(page, number, members);
     return true;
   }
 
@@ -406,7 +404,7 @@ public final class RingStore {
     return false;
   }
 
-  /** No step that a row here remembers has a time that may be further off than this. */
+  /** No deadline here may be further off than this. */
   public int worstErrorNs() {
     return ErrorGrade.errorNs(pages.worstGrade());
   }
@@ -431,8 +429,13 @@ public final class RingStore {
   }
 
   /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
-  public void markEngineRows(int rule, int[] hashes, int count, boolean[] marks) {
-    fetcher.mark(engineRows.index(rule), hashes, count, marks);
+  public void markEngineRows(int rule, int mask, int[] hashes, int count, boolean[] marks) {
+    fetcher.mark(engineRows.index(rule, mask), hashes, count, marks);
+  }
+
+  /** Does the same for one hash. */
+  public boolean engineMayHaveRows(int rule, int mask, int hash) {
+    return engineRows.index(rule, mask).mayHave(hash);
   }
 
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
@@ -450,11 +453,24 @@ public final class RingStore {
    */
   public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
     boolean isTaken =
-        engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
+        !hasSiblings(rule, key, at, length)
+            && engineRows.read(rule, key, at, instance)
+            && add(instance, hash, key, at, length);
     if (isTaken) {
       engineRows.remove(rule, key, at);
     }
     return isTaken;
+  }
+
+  /** See {@link RuleFamily#steppedByOwnKey}. */
+  private boolean hasSiblings(int rule, byte[] key, int at, int length) {
+    RuleFamily family = requireNonNull(families.of(rule));
+    List<Instance> all = new ArrayList<>();
+    if ((family.steppedByOwnKey >>> families.member(rule) & 1) != 0) {
+      Binding whole = new Binding(family.wideMask(), Arrays.copyOfRange(key, at, at + length));
+      engine.forEachContaining(rule, whole.project(1 << family.ownParameter()), all::add);
+    }
+    return all.size() > 1;
   }
 
   /** Adds an instance to its keys' row, unless it fits no shape. */
@@ -530,7 +546,7 @@ public final class RingStore {
 
   /**
    * Gives memory back, with work in proportion to the rows that have been added since last time. If
-   * memory is full, it hands over the oldest rows.
+   * memory is full, it hands over the rows that have been idle longest.
    */
   public void tidy() {
     foundRef = 0;

@@ -38,8 +38,14 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
-  public HashIndex index(int rule) {
-    return engine.run(rule).tables[0].index;
+  public HashIndex index(int rule, int mask) {
+    Table table = engine.run(rule).tables[0];
+    for (Kin kin : table.kins) {
+      if (kin.mask == mask) {
+        return kin.index;
+      }
+    }
+    return table.index;
   }
 
   @Override
@@ -57,6 +63,15 @@ final class RingBridge implements EngineRows {
   private int find(Table table, byte[] key, int at) {
     keys.view(key, at, table.mask, table.run.program);
     return table.find(keys);
+  }
+
+  @Override
+  public void fetch(int rule, int[] hashes, int count) {
+    RuleRun run = engine.runIfStarted(rule);
+    for (int i = 0; run != null && i < count; i++) {
+      store.prefetch.add(run.tables[0].index, hashes[i], Prefetch.NO_ROW);
+    }
+    store.prefetch.fetchLookups();
   }
 
   @Override

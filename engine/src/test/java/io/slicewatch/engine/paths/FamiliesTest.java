@@ -9,6 +9,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,14 @@ class FamiliesTest {
         state start { on open set held = amount -> open }
         state open  { on shut if amount > held + %1$d fail "too much" -> done
                       on shut -> done  after 1m -> done }
+      }
+      """;
+
+  private static final String CHILD =
+      """
+      rule child per account, id {
+        state start { on open -> open }
+        state open  { on shut -> done  on close fail "still open" -> done }
       }
       """;
 
@@ -103,6 +112,39 @@ class FamiliesTest {
 
     assertThat(IntStream.range(0, families.familyCount()).map(id -> families.family(id).size()))
         .containsExactly(64, 64, 2);
+  }
+
+  @Test
+  void aChildSharesTheRowOfItsOwnKeyOnlyIfItsChangeSaysSo() {
+    RuleSet rules = RuleSet.compile(EVENTS + CHILD + copies(WITHIN, 1));
+    AppliedRules first = AppliedRules.always(rules);
+    AppliedRules later = new AppliedRules(rules, 9, Set.of()).placingByOwnKey(true);
+
+    families = new Families(Program.of(List.of(first, later), 0));
+    assertThat(families.of(0)).as("a running version").isNotSameAs(families.of(1));
+    assertThat(entrance("close").anyRoute().kind()).isEqualTo(Route.Kind.RANGE);
+
+    families = new Families(Program.of(List.of(first.placingByOwnKey(true)), 0));
+    RuleFamily family = requireNonNull(families.of(0));
+    assertThat(family).isSameAs(families.of(1));
+    assertThat(List.of(family.fullMask(), family.wideMask(), family.ownParameter()))
+        .containsExactly(1, 0b11, 1);
+    assertThat(entrance("close").anyRoute().kind()).isEqualTo(Route.Kind.EVERYWHERE);
+    assertThat(entrance("close").isWhole()).isFalse();
+    row.shape = family.empty;
+    step("open", 1, -1L);
+    assertThat(List.of(row.shape.isWide, row.shape.stamps)).isEqualTo(List.of(true, 1));
+  }
+
+  @Test
+  void aChildIsNotPlacedByAKeyThatATotalTakesAgainAndAgain() {
+    String total = "rule sum per account { var n: int = 0  state start { on open set n = n + 1 } }";
+    for (String more : List.of("", copies(WITHIN, 1))) {
+      RuleSet rules = RuleSet.compile(EVENTS + CHILD + total + more);
+      Program program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
+
+      assertThat(program.rule(0).layout().ownParameter()).isEqualTo(more.isEmpty() ? -1 : 1);
+    }
   }
 
   @Test
@@ -203,7 +245,7 @@ class FamiliesTest {
             }
             """);
 
-    assertThat(Obstacles.ofSteps(family.rule(0).written()))
+    assertThat(Obstacles.ofSteps(family, 0))
         .containsExactly(
             "close, since it names no id",
             "shut in a, since it reads the time, which is only known within a bound",

@@ -36,7 +36,7 @@ final class EveryTruthPropertyTest {
 
   static Stream<RacedTrace> traces() {
     // In the last a sum races with events long before the cut.
-    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343, 44793))
+    return IntStream.concat(RandomCase.seedsOfWholeLanguage(200), IntStream.of(41343, 44793))
         .mapToObj(RacedTrace::new);
   }
 
@@ -174,6 +174,10 @@ final class EveryTruthPropertyTest {
     for (Slice slice :
         bySlice(verdicts.stream().map(EveryTruthPropertyTest::finding).toList()).keySet()) {
       RuleVersion version = ruleOf(trace, slice);
+      if (version.hasWindows()) {
+        // Bounds make a window's value a range, which is wider than what the orders give.
+        continue;
+      }
       Rule rule = version.rule();
       Commutation commutation = new Commutation(version);
       EveryOrder orders =

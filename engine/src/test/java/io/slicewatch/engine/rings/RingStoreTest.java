@@ -177,12 +177,13 @@ class RingStoreTest {
   }
 
   @Test
-  void rowsThatDoNotFitGoToDiskAndNoneIsLost() {
-    String endless = SETTLED.replace("30s", "300d");
+  void idleRowsThatDoNotFitGoToDiskAndNoneIsLost() {
+    String endless =
+        SETTLED.replace("30s", "300d") + OTHERS.substring(OTHERS.indexOf("rule total"));
     Consumer<HoldRings> play =
         holds -> {
           for (int hold = 0; hold < 600_000; hold++) {
-            holds.step("hold", 0, hold);
+            holds.step("hold", hold % 5000, hold);
             if (hold % 2000 == 0) {
               holds.advance(SECOND / 10);
             }
@@ -199,6 +200,7 @@ class RingStoreTest {
       assertThat(usedBytes(unlimited)).isGreaterThan(20 * MIB);
       assertThat(budget.residentBytes()).isLessThan(9 * MIB);
       assertThat(limited.rings().reader().count()).isGreaterThan(50_000);
+      assertThat(limited.rings().engineHasRows(1)).as("the busy totals have left").isFalse();
     }
   }
 }
