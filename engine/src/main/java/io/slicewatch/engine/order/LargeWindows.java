@@ -1,37 +1,23 @@
 package io.slicewatch.engine.order;
 
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Lets a process's inboxes sort large windows at once only as far as those fit together. */
 final class LargeWindows {
-  private static final Object LOCK = new Object();
-  private static long usedBytes;
+  private static final int PARTS = 64;
+  private static final Semaphore FREE_PARTS = new Semaphore(PARTS, true);
 
   private LargeWindows() {}
 
-  /** Does some work once its memory fits beside the others', or once there are no others. */
+  /** Does some work once its part of the memory for all such windows is free. */
   static <T> T run(long bytes, long mostBytes, Supplier<T> work) {
-    reserve(bytes, mostBytes);
+    int parts = Math.clamp(Math.ceilDiv(bytes, Math.max(1, mostBytes / PARTS)), 1, PARTS);
+    FREE_PARTS.acquireUninterruptibly(parts);
     try {
       return work.get();
     } finally {
-      synchronized (LOCK) {
-        usedBytes -= bytes;
-        LOCK.notifyAll();
-      }
-    }
-  }
-
-  private static void reserve(long bytes, long mostBytes) {
-    synchronized (LOCK) {
-      try {
-        while (usedBytes > 0 && usedBytes + bytes > mostBytes) {
-          LOCK.wait();
-        }
-      } catch (InterruptedException stopping) {
-        Thread.currentThread().interrupt();
-      }
-      usedBytes += bytes;
+      FREE_PARTS.release(parts);
     }
   }
 }

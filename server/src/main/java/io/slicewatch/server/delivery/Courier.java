@@ -1,6 +1,5 @@
 package io.slicewatch.server.delivery;
 
-import java.util.concurrent.Semaphore;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
@@ -12,6 +11,7 @@ import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
