@@ -15,6 +15,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -163,12 +164,10 @@ final class SievePass {
     });
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
-    if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window);
-    }
+    IntList undone = behind.isEmpty() ? new IntList() : undo(behind, terms);
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
-        steps.takeAgain(rules, timeNs);
+        steps.takeAgain(undone, rules, timeNs);
       }
       PassTimes taken = times.endingAt(timeNs);
       int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
@@ -180,10 +179,34 @@ final class SievePass {
     }
   }
 
+  /** Puts back the rows that may be ahead of some rules, and returns their keys. */
+  private IntList undo(BitSet behind, PassTerms terms) {
+    BitSet stayed = (BitSet) behind.clone();
+    reached.values().forEach(stayed::andNot);
+    long leastNs = stayed.isEmpty() ? Collections.min(reached.keySet()) : extent.cutNs();
+    boolean[] isBehind = new boolean[terms.families.length];
+    for (int id = 0; id < isBehind.length; id++) {
+      isBehind[id] = terms.families[id].among(behind) != 0;
+    }
+    BitSet keys = new BitSet();
+    for (int i = 0; i < window.headCount; i++) {
+      int head = window.heads[i];
+      boolean isLater = i >= window.aloneCount || window.timesNs[head] > leastNs;
+      keys.set(head, isBehind[window.entrances[head]] && isLater);
+    }
+    sieve.undoLog.undo(rings, window, isBehind, keys);
+    IntList undone = new IntList();
+    keys.stream().forEach(undone::add);
+    return undone;
+  }
+
   /** The engine gets the timers that do something, and all that may race with what is unseen. */
   private void handOverDue(FamilyTerms terms, PassTimes times) {
     long cutNs = times.cutNs();
-    long settledNs = Math.clamp(times.settledNs(), cutNs, times.untilNs());
+    int errorNs = rings.worstErrorNs();
+    int usualNs = Math.min(errorNs, RingStore.MOST_ERROR_NS);
+    long settledNs = Math.clamp(Times.plus(times.settledNs(), -usualNs), cutNs, times.untilNs());
+    long surelyNs = Math.clamp(Times.plus(times.settledNs(), -errorNs), cutNs, settledNs);
     for (long rest = terms.active; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       int rule = terms.rule(member);
@@ -195,11 +218,13 @@ final class SievePass {
           rings.handOverDue(
                   rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
               && (settledNs == times.untilNs()
-                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
+                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most))
+              && (surelyNs == settledNs
+                  || rings.handOverBadlyTimed(rule, surelyNs, settledNs, most));
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (times.errorNs() > 0 && rings.hasDue(rule, cutNs, settledNs));
+      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.hasDue(rule, cutNs, settledNs));
     }
   }
 
@@ -250,9 +275,13 @@ final class SievePass {
     Arrays.fill(fromNs, Long.MAX_VALUE);
     for (int position = 0; position < window.size; position++) {
       long timeNs = window.timesNs[position];
-      long latestNs = window.latestNs(position);
       int id = window.entrances[position];
-      if (times.isDue(timeNs) && latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
+      if (!times.isDue(timeNs)
+          || (timeNs >= fromNs[id] && timeNs + window.mostLateNs <= untilNs[id])) {
+        continue;
+      }
+      long latestNs = window.latestNs(position);
+      if (latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
         if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
           noteOverhang(terms, id, fromNs[id], untilNs[id]);
           fromNs[id] = timeNs;

@@ -5,6 +5,7 @@ import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The rows that a pass has changed, as they were at the cut. */
 final class UndoLog {
@@ -44,17 +45,26 @@ final class UndoLog {
     ended[endedCount++] = place << Integer.SIZE | head;
   }
 
-  /** Puts every row back. */
-  void undo(RingStore rings, MatchWindow window) {
+  /**
+   * Puts back the rows of some keys. It adds to those the keys whose rows were copied, in the
+   * entrances that are behind, since a deadline may have passed in them.
+   */
+  void undo(RingStore rings, MatchWindow window, boolean[] isBehind, BitSet heads) {
     RowImage row = new RowImage();
     for (int at = 0, words; at < used; at += 2 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
-      System.arraycopy(images, at + 2, row.words, 0, words);
-      put(rings, window, (int) images[at], images[at + 1], row);
+      if (isBehind[window.entrances[(int) images[at]]]) {
+        System.arraycopy(images, at + 2, row.words, 0, words);
+        put(rings, window, (int) images[at], images[at + 1], row);
+        heads.set((int) images[at]);
+      }
     }
     for (int i = 0; i < endedCount; i++) {
       int head = (int) ended[i];
+      if (!heads.get(head)) {
+        continue;
+      }
       row.shape = rings.families().entrance(window.entrances[head]).family.empty;
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
