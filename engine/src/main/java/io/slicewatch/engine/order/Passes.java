@@ -343,7 +343,10 @@ final class Passes {
         return Went.ON;
       } else if (awaitsInput || untilNs > cutNs) {
         held.unload(Long.MIN_VALUE, view.lookBackNs(untilNs));
-        return !awaitsInput && untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
+        // The lookahead may have ended the stretch for a reason of its own.
+        boolean waits =
+            awaitsInput && (untilNs <= cutNs || lookahead.awaits(rules.nextSetBit(0), horizonNs));
+        return !waits && untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
       } else if (horizonNs < wantedNs) {
         return new Crowded(afterNs, view.lookOnNs(wantedNs));
       }

@@ -27,7 +27,8 @@ class AdmittedWorkTest {
       source.host().pause();
       rig.run(10);
       int checked = rig.subscriber.violations().size();
-      rig.run(30);
+      // Half a minute with no verdict may only be a stall of the verdict log.
+      rig.run(150);
 
       assertThat(rig.subscriber.violations().size()).isEqualTo(checked);
     }
