@@ -165,6 +165,12 @@ final class Batch {
     return known;
   }
 
+  void forgetMatches() {
+    long before = memoryBytes();
+    matches = null;
+    growth.accept(memoryBytes() - before);
+  }
+
   /** The size of its bytes and its matches. */
   long memoryBytes() {
     return bytes.length + (matches == null ? 0 : matches.memoryBytes());

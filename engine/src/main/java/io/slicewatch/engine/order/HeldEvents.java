@@ -89,6 +89,8 @@ final class HeldEvents {
    * @param afterNsByType for each type, the time after which some rule still needs its events
    */
   void fit(long maxBytes, long leadNs, Supplier<long[]> afterNsByType, Window scratch) {
+    // Decoding a batch again, when a stalled rule gets to it, costs less than spilling it.
+    batches.stream().filter(batch -> batch.maxNs <= leadNs).forEach(Batch::forgetMatches);
     if (backlog == null || memoryBytes <= maxBytes) {
       return;
     }
