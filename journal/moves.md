@@ -98,4 +98,5 @@ that left the rule to the engine. Now the rings may have one such instance only 
 same hold. The event then needs no question to the engine when it finds the instance. Asking at each event instead was the
 alternative, and would have cost two more look-ups for every capture. In `SieveComparison hold_only` the rule forwards 0.03% of its
 events at 500,000 a second. Undoing a pass had assumed that only an event with both keys ends a wide instance, and now reads the keys
-from the old row.
+from the old row. Reading the restore found one hole, which `SiblingsTest` now shows: a rule that had no host when a snapshot was
+written may have had one hold under two accounts in its rings, so such rows are restored to the engine.

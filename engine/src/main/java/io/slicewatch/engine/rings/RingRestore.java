@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Bytes;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -278,12 +279,19 @@ public final class RingRestore {
    * instance is given no rings, and goes to the engine.
    */
   private void addInstance(@Nullable RingStore rings, int length) {
-    if (rings != null && rings.families().of(instance.rule) != null) {
+    if (rings != null && mayHaveRing(rings.families())) {
       long hash = rings.rowHash(instance.rule, instance.keyBytes, instance.keyAt);
       if (rings.add(instance, hash, instance.keyBytes, instance.keyAt, length)) {
         return;
       }
     }
     engineRows.add(instance);
+  }
+
+  /** A row that was found by all its keys may have {@linkplain RuleFamily#steppedByOwnKey siblings}. */
+  private boolean mayHaveRing(Families families) {
+    RuleFamily family = families.of(instance.rule);
+    return family != null
+        && (ownMask != keyMask || (family.steppedByOwnKey >>> families.member(instance.rule) & 1) == 0);
   }
 }
