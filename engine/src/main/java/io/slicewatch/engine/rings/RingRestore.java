@@ -288,10 +288,13 @@ public final class RingRestore {
     engineRows.add(instance);
   }
 
-  /** A row that was found by all its keys may have {@linkplain RuleFamily#steppedByOwnKey siblings}. */
+  /**
+   * A row that was found by all its keys may have {@linkplain RuleFamily#steppedByOwnKey siblings}.
+   */
   private boolean mayHaveRing(Families families) {
     RuleFamily family = families.of(instance.rule);
     return family != null
-        && (ownMask != keyMask || (family.steppedByOwnKey >>> families.member(instance.rule) & 1) == 0);
+        && (ownMask != keyMask
+            || (family.steppedByOwnKey >>> families.member(instance.rule) & 1) == 0);
   }
 }
