@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sieve implements PassFilter {
   /**
-   * Whether nodes and {@code check} use a sieve, which lowers their work for an event.
-   * It is off until it has been through the fault check. Turn it on, for any node at any start,
-   * with {@code -Dslicewatch.sieve=true}. See journal/sieve.md.
+   * Whether nodes and {@code check} use a sieve, which lowers their work for an event. It is off
+   * until it has been through the fault check. Turn it on, for any node at any start, with {@code
+   * -Dslicewatch.sieve=true}. See journal/sieve.md.
    */
   public static final boolean IS_ON = Boolean.getBoolean("slicewatch.sieve");
 
