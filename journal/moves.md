@@ -79,6 +79,15 @@ events are taken in order, still in the sieve.
 The first version of `BusyTotalsTest` passed and proved little: 200 seeds added up only 46 keys, because its audits kept the keys
 in the engine. With fewer audits and mostly linear rules, 250 seeds add up 371.
 
+Two planted faults show that the tests can fail. Without the check at the corners, 11 of that test's 60 seeds do. Without the
+question about siblings' doubts (below), the twins' digests differ in 3 of the first 15 seeds of `SieveIsInvisibleTest` for own keys.
+
+**Not solved: a total in doubt stays with the engine.** A total that has failed or come close returns to the rings. One that has lost
+an event does not, for as long as the reasoning about gaps keeps a case for it. With one event in 10,000 dropped, 29% of the total's
+events went to the engine, about the hot account's share, and the shards cost 1,166 ns an event against the engine's 1,805. With
+the gaps of `SieveComparison gaps` it was 38%, and 5,254 against 6,124. Verdicts were the same in both. The sieve would have to
+carry a total's doubt along with its sum.
+
 ## Children placed by their own key
 
 A rule per account and hold lay with its account, so each hold cost two rows, in two shards. One row operation cost the product what

@@ -35,6 +35,12 @@ reading of varints a word at a time, which was [another change](transport.md).
 
 Thirty fields still cost 283 to check and 215 to read, about 9 ns a field each time.
 
+## What failed
+
+Whether a hash is in a shard's range cannot be predicted, and a wrong guess waits for the hash. So the matcher was made to hash 64
+events first, and match them afterwards (`routing/hash-first.patch`). It took 129 and 131 ns against 107 and 107, in runs whose other
+stages were a tenth slower. With 3,000 rules it made no difference. The stage is bound by its instructions, and the second pass adds some.
+
 ## Not built
 
 | Option | Why |
