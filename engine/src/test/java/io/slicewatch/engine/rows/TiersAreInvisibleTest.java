@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import org.junit.jupiter.api.Test;
 import static io.slicewatch.engine.rows.StorageIsInvisibleTest.assertSame;
 import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +108,31 @@ class TiersAreInvisibleTest {
     WIDE.addAndGet(
         (int) before.rules().stream().filter(rule -> rule.layout().ownParameter() >= 0).count());
     run(before, seed % 3 == 0 ? after : before, editNs, trace);
+  }
+
+  /** The rule that founded a family decided its slots, and a later engine knows nothing of it. */
+  @Test
+  void aSnapshotRestoresIntoAFamilyThatWasFoundedOtherwise() {
+    String kept =
+        """
+        event a(k: key) event b(k: key)
+        rule kept per k { state start { on a -> open } state open { on b -> shut } state shut {} }
+        """;
+    String founder = "rule founder per k { state start { on b or a -> open } state open {} }\n";
+    AppliedRules first = AppliedRules.always(RuleSet.compile(founder + kept));
+    AppliedRules second = new AppliedRules(RuleSet.compile(kept), 10, Set.of());
+    Program after = Program.of(List.of(first, second), 0);
+    try (Rig old = rig(Program.of(List.of(first), 0), PositionRange.ALL, true);
+        Rig restored = rig(after, PositionRange.ALL, true)) {
+      old.setProgram(after);
+      for (int key = 0; key < 20; key++) {
+        old.emit(20 + 2 * key, "a", "k", "k" + key);
+        old.emit(21 + 2 * key, "b", "k", "k" + key);
+      }
+      old.advance(100);
+      assertThat(restored.restore(old.snapshot()).instances()).hasSize(20).isEqualTo(old.instances());
+      assertThat(Objects.requireNonNull(restored.engine.rings()).reader().count()).isPositive();
+    }
   }
 
   private void run(Program before, Program after, long editNs, List<TraceEvent> trace) {
