@@ -52,6 +52,9 @@ that the other lacks. Such a row always goes to the engine, and a repeat is look
 | `RingStoreTest` | Hundreds of thousands of rows | The engine's digests and counts, memory, snapshots under change |
 
 1,500 further seeds of each of the first two found nothing. Nor did their first run, which is worth a doubt: of 300 sets of random rules only 28 had a rule
-that could share a row with one of fewer keys, so a quarter of the seeds now use rules that are written to. MUTANTS
+that could share a row with one of fewer keys, so a quarter of the seeds now use rules that are written to.
 
-`OldDataFoldersTest` was run with the sieve on, so the folders of all three releases open under it. OLDDATA
+Ten faults were then planted, one at a time. Seven were caught. Three passed: a restore that keeps the writer's slots, a page's least
+time that does not reach the pages before it, and rows given to an interrupted rule when memory is full. Each of those has a test now.
+
+`OldDataFoldersTest` was run with the sieve on, and the folders of all three releases opened under it. One of its 24 cases failed that day, with the sieve off too.

@@ -176,6 +176,49 @@ class RingStoreTest {
     }
   }
 
+  /** As when a rule lags, or an instance is taken back. */
+  @Test
+  void anOldRowBehindManyNewerOnesIsFoundWhenItIsDue() {
+    try (HoldRings holds = new HoldRings(SETTLED, true)) {
+      long startNs = holds.nowNs;
+      holds.nowNs += 10 * SECOND;
+      for (int hold = 1; hold < 1000; hold++) {
+        holds.step("hold", 0, hold);
+      }
+      holds.nowNs = startNs;
+      holds.step("hold", 0, 0);
+      long deadlineNs = holds.nowNs + 30 * SECOND;
+
+      assertThat(holds.rings().hasDue(0, startNs, deadlineNs - 1)).isFalse();
+      assertThat(holds.rings().handOverDue(0, startNs, deadlineNs, _ -> true, 10)).isTrue();
+      assertThat(holds.rings().reader().count()).isEqualTo(999);
+    }
+  }
+
+  @Test
+  void anInterruptedRuleGetsNoRowsThoughMemoryIsFull() {
+    MemoryBudget budget = new MemoryBudget(MIB);
+    try (HoldRings holds = new HoldRings(SETTLED.replace("30s", "30s fail \"late\""), true)) {
+      holds.engine.limitMemory(budget, HeapColdStore::new);
+      for (int hold = 0; hold < 2000; hold++) {
+        holds.nowNs += SECOND / 100;
+        holds.step("hold", 0, hold);
+      }
+      holds.rings().handOverDue(0, 0, holds.nowNs + 20 * SECOND, _ -> true, 2000);
+      holds.engine.startTurn(1, _ -> true);
+      budget.add(MIB, MIB);
+      holds.advance(20 * SECOND);
+      assertThat(holds.engine.isInterrupted(0)).isTrue();
+      assertThat(holds.rings().reader().count()).isEqualTo(1000);
+
+      holds.engine.startTurn(Integer.MAX_VALUE, _ -> false);
+      holds.engine.resume(0);
+      holds.advance(1);
+      assertThat(holds.rings().reader().count()).isZero();
+      assertThat(holds.engine.rows()).isEqualTo(1000);
+    }
+  }
+
   @Test
   void idleRowsThatDoNotFitGoToDiskAndNoneIsLost() {
     String endless =
