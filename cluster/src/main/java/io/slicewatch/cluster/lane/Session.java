@@ -148,7 +148,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       unaskedOffset = NO_OFFSET;
       client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, ClockReading.NONE).encode());
     }
-    client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs)).encode());
+    client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs - client.waitedNs())).encode());
   }
 
   private void hello(Request.Hello hello, long nowNs) {
@@ -251,7 +251,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   private void reply(
-      long stampNs, long receivedNs, boolean awaited, Function<ClockReading, Reply> reply) {
+      long stampNs, long nowNs, boolean awaited, Function<ClockReading, Reply> reply) {
+    long receivedNs = nowNs - client.waitedNs();
     if (periodNs != lane.periodNs()) {
       periodNs = lane.periodNs();
       reply(new Reply.Cadence(periodNs));

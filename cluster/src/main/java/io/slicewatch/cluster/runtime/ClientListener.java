@@ -10,6 +10,11 @@ public interface ClientListener {
     /** Sends one frame. The transport adds the length. */
     void send(byte[] payload);
 
+    /** At least how long the frame that is being handed over had been on this machine. */
+    default long waitedNs() {
+      return 0;
+    }
+
     /** Closes the connection once what was sent is written. */
     void close();
   }

@@ -45,6 +45,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
   private final @Nullable TlsRecords tls;
   private @Nullable IoRegistration registration;
   private @Nullable ByteBuf unwritten;
+  private long waitedNs;
   private boolean closeWhenWritten;
   private boolean aborted;
 
@@ -70,6 +71,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
         channel.deregister(),
         _ -> {
           if (channel.isOpen()) {
+            TimedReads.prepare(channel);
             ByteBuf plain = Unpooled.copiedBuffer(received.readSlice(received.readableBytes()));
             SslHandler handler = channel.pipeline().get(SslHandler.class);
             TlsRecords tls = handler == null ? null : TlsRecords.takeOver(channel, handler);
@@ -111,6 +113,11 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
   }
 
   @Override
+  public long waitedNs() {
+    return waitedNs;
+  }
+
+  @Override
   public FileDescriptor fd() {
     return socket;
   }
@@ -123,12 +130,13 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
       }
       for (int reads = 0; reads < MAX_READS && !aborted && !closeWhenWritten; reads++) {
         ByteBuf in = loop.readBuffer();
-        int count = socket.recvAddress(in.memoryAddress(), 0, in.capacity());
+        int count = loop.timedReads().read(socket.intValue(), in);
         if (count < 0) {
           abort();
           return;
         }
-        take(in.setIndex(0, count));
+        waitedNs = loop.timedReads().waitedNs();
+        take(in);
         // An end that came with the last bytes is not reported again.
         if (count == 0 || (count < in.capacity() && !hasEnded(event))) {
           return;

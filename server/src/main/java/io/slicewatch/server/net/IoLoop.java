@@ -46,6 +46,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private @Nullable ByteBuf writeBuffer;
   private @Nullable ByteBuf decryptedBuffer;
   private @Nullable ByteBuf encryptedBuffer;
+  private @Nullable TimedReads timedReads;
   private @Nullable DirectEmitter writer;
   private long windowStartNs = System.nanoTime();
   private long lastVisitNs;
@@ -115,6 +116,13 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       scratch = new byte[READ_BYTES];
     }
     return scratch;
+  }
+
+  TimedReads timedReads() {
+    if (timedReads == null) {
+      timedReads = new TimedReads();
+    }
+    return timedReads;
   }
 
   /** The buffer that every direct connection reads into. */

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -112,6 +114,45 @@ class PortTest {
         assertThat(closed.poll(60, SECONDS)).isEqualTo("lane");
       }
     }
+  }
+
+  @Test
+  void aFrameThatWaitedForABusyLaneSaysSoAndNeverOverstatesIt() throws Exception {
+    BlockingQueue<Long> waitsNs = new LinkedBlockingQueue<>();
+    Semaphore free = new Semaphore(0);
+    ClientListener busy =
+        client ->
+            new ClientListener.Connection() {
+              @Override
+              public void frame(byte[] bytes, int offset, int length) {
+                waitsNs.add(client.waitedNs());
+                free.acquireUninterruptibly();
+              }
+
+              @Override
+              public void closed() {}
+            };
+    node.spawnEcho(Address.log(0, 9), context -> context.listen(9, busy));
+    long mostNs = 0;
+    try (Socket socket = node.connect()) {
+      socket.setTcpNoDelay(true);
+      socket.getOutputStream().write(Protocol.preamble(9));
+      socket.getOutputStream().write(frame(new byte[1]));
+      assertThat(waitsNs.poll(60, SECONDS)).isNotNull();
+      for (int i = 0; i < 8; i++) {
+        long sentNs = System.nanoTime();
+        socket.getOutputStream().write(frame(new byte[1]));
+        Thread.sleep(50);
+        free.release();
+        long waitedNs = waitsNs.take();
+        assertThat(waitedNs).isLessThan(System.nanoTime() - sentNs);
+        mostNs = Math.max(mostNs, waitedNs);
+      }
+    } finally {
+      free.release(100);
+    }
+    assumeThat(Epoll.isAvailable()).isTrue();
+    assertThat(mostNs).isGreaterThan(40_000_000);
   }
 
   private static void assertEchoesInPieces(Socket socket, byte[] token) throws IOException {
