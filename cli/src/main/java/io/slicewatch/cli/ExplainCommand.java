@@ -4,12 +4,14 @@ import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.Obstacles;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rows.Footprint;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.Diagram;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -44,7 +46,8 @@ final class ExplainCommand implements Callable<Integer> {
           ("there is no rule '" + only + "'. " + Spelling.suggest(only, names, "")).strip());
     }
     StringJoiner out = new StringJoiner("\n");
-    Families families = new Families(Program.of(rules));
+    AppliedRules applied = AppliedRules.always(rules).placingByOwnKey(Sieve.IS_ON);
+    Families families = new Families(Program.of(List.of(applied), 0));
     for (RuleVersion rule : families.program().rules()) {
       if (only == null || only.equals(rule.name())) {
         out.add(explain(rule, families));
@@ -75,6 +78,10 @@ final class ExplainCommand implements Callable<Integer> {
       out.append(" takes about ");
       out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
     }
+    if (version.hasWindows()) {
+      out.append(
+          "- Its windows also keep a time, and any value, for each event that is in them.\n");
+    }
     sieve(version, families).forEach(line -> out.append("- ").append(line).append(".\n"));
     out.append("- Version ").append(version.version()).append(".\n");
     Warnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));
@@ -94,7 +101,8 @@ final class ExplainCommand implements Callable<Integer> {
     lines.add(
         "The sieve can take its steps that do not fail"
             + (others == 0 ? "" : ", in one row with " + company));
-    Obstacles.ofSteps(version.written()).forEach(step -> lines.add("The engine takes " + step));
+    Obstacles.ofSteps(family, families.member(version.index()))
+        .forEach(step -> lines.add("The engine takes " + step));
     return lines;
   }
 

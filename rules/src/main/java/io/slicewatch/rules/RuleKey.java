@@ -9,11 +9,14 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The key of a rule's version: a hash of everything that can change its verdicts.
@@ -66,8 +69,23 @@ public final class RuleKey {
       new TreeMap<>(rule.conditions()).values().forEach(condition -> condition.forEach(this::add));
     }
     for (Variable variable : rule.variables()) {
-      hash.putString("var").putString(variable.name()).putString(variable.type().name());
+      hash.putString(variable.isShown() ? "shown" : "var")
+          .putString(variable.name())
+          .putString(variable.type().name());
       add(variable.initial());
+    }
+    for (Window window : rule.windows()) {
+      hash.putString("window")
+          .putString(window.name())
+          .putString(window.kind().word())
+          .putLong(window.durationNs());
+      for (Window.Feed feed : window.feeds()) {
+        add(rule, feed.trigger());
+        hash.putBoolean(feed.condition() != null);
+        Stream.of(feed.field(), feed.condition())
+            .filter(Objects::nonNull)
+            .forEach(part -> part.forEach(this::add));
+      }
     }
     for (State state : rule.states()) {
       hash.putString("state").putString(state.name());
@@ -82,14 +100,16 @@ public final class RuleKey {
     }
   }
 
+  private void add(Rule rule, Trigger trigger) {
+    hash.putString("on").putString(trigger.event());
+    for (String parameter : rule.parameters()) {
+      hash.putString(trigger.fieldByParameter().getOrDefault(parameter, ""));
+    }
+  }
+
   private void add(Rule rule, Transition line) {
     hash.putString("line").putInt(line.target());
-    for (Trigger trigger : line.triggers()) {
-      hash.putString("on").putString(trigger.event());
-      for (String parameter : rule.parameters()) {
-        hash.putString(trigger.fieldByParameter().getOrDefault(parameter, ""));
-      }
-    }
+    line.triggers().forEach(trigger -> add(rule, trigger));
     hash.putBoolean(line.guard() != null).putBoolean(line.failure() != null);
     for (Transition.Assignment assignment : line.assignments()) {
       hash.putString("set").putInt(assignment.variable().index());

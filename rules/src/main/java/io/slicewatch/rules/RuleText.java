@@ -8,6 +8,7 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
 import java.util.List;
@@ -30,10 +31,17 @@ public final class RuleText {
   public static String rule(Rule rule) {
     StringBuilder out = new StringBuilder("rule ").append(rule.name());
     out.append(" per ").append(per(rule)).append(" {\n");
+    rule.variables().stream()
+        .filter(Variable::isShown)
+        .forEach(variable -> out.append("  show ").append(variable.name()).append('\n'));
     for (Variable variable : rule.variables()) {
+      if (isShownField(rule, variable)) {
+        continue;
+      }
       out.append("  var ").append(variable.name()).append(": ").append(variable.type().keyword());
       out.append(" = ").append(expr(variable.initial())).append('\n');
     }
+    rule.windows().forEach(window -> out.append("  ").append(window(window)).append('\n'));
     for (State state : rule.states()) {
       out.append("  state ").append(state.name()).append(" {\n");
       for (Transition line : state.transitions()) {
@@ -42,6 +50,19 @@ public final class RuleText {
       out.append("  }\n");
     }
     return out.append("}\n").toString();
+  }
+
+  private static String window(Window window) {
+    StringJoiner feeds = new StringJoiner(" or ", "(", ")");
+    for (Window.Feed feed : window.feeds()) {
+      String field = feed.field() == null ? "" : "." + feed.field().name();
+      feeds.add(
+          trigger(feed.trigger())
+              + field
+              + (feed.condition() == null ? "" : " if " + expr(feed.condition())));
+    }
+    return "window %s = %s%s in any %s"
+        .formatted(window.name(), window.kind().word(), feeds, duration(window.durationNs()));
   }
 
   /** What follows {@code per}. */
@@ -76,6 +97,9 @@ public final class RuleText {
     }
     separator = " set ";
     for (Transition.Assignment assignment : line.assignments()) {
+      if (copiesShownField(assignment)) {
+        continue;
+      }
       out.append(separator).append(assignment.variable().name());
       out.append(" = ").append(expr(assignment.value()));
       separator = ", ";
@@ -84,6 +108,18 @@ public final class RuleText {
       out.append(" fail ").append(message(line.failure()));
     }
     return out.toString();
+  }
+
+  private static boolean isShownField(Rule rule, Variable variable) {
+    return rule.states().getFirst().on().stream()
+        .flatMap(line -> line.assignments().stream())
+        .anyMatch(each -> each.variable().name().equals(variable.name()) && copiesShownField(each));
+  }
+
+  /** Only {@code show} makes a variable with the name of a field. */
+  private static boolean copiesShownField(Transition.Assignment assignment) {
+    return assignment.value() instanceof Expr.FieldRef field
+        && field.name().equals(assignment.variable().name());
   }
 
   /** The start of a timer's line, such as {@code after 30s}. */
@@ -175,6 +211,7 @@ public final class RuleText {
       case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
       case Expr.Not not ->
           bracket("not " + expr(not.operand(), NOT_PRECEDENCE), NOT_PRECEDENCE < outer);
+      case Expr.Binary sum when Window.isExcess(sum.right()) -> expr(sum.left(), outer);
       case Expr.Binary binary -> {
         int own = precedence(binary.operator());
         String left = expr(binary.left(), own == COMPARISON_PRECEDENCE ? own + 1 : own);

@@ -6,14 +6,9 @@ import io.slicewatch.engine.gaps.Reckoner.Facts;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.Keys;
-import io.slicewatch.wire.Values;
-import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,28 +36,15 @@ record Step(
 
   /** The step of an event, which has only its keys if it was dropped. */
   static Step of(RuleShape shape, Route route, EventBlock block, int event) {
-    EventType type = route.type();
-    byte[] bytes = block.bytes(event);
-    Map<String, Value> fields = new HashMap<>();
-    if (shape.readsFields(route.trigger())) {
-      int[] offsets = new int[type.fieldTypes().length];
-      type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
-      for (int i = 0; i < offsets.length; i++) {
-        if (offsets[i] >= 0) {
-          fields.put(type.schema().fields().get(i).name(), read(type, i, bytes, offsets[i]));
-        }
-      }
-    }
+    Map<String, Value> fields =
+        shape.readsFields(route.trigger())
+            ? Value.ofFields(
+                route.stepType(),
+                block.stepBytes(event, route),
+                block.stepOffset(event, route),
+                block.flags(event) != 0)
+            : Map.of();
     return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), false);
-  }
-
-  private static Value read(EventType type, int field, byte[] bytes, int offset) {
-    return switch (type.fieldTypes()[field]) {
-      case KEY -> Value.of(Keys.unpack(bytes, offset));
-      case TEXT -> Value.of(Values.readText(bytes, offset));
-      case INT, DECIMAL -> Value.of(Varints.readSigned(bytes, offset));
-      case BOOL -> bytes[offset] == 0 ? Value.FALSE : Value.TRUE;
-    };
   }
 
   /**
@@ -87,7 +69,8 @@ record Step(
     for (int i = first; i < moves.size() && shape.levels[level] == mask; i++) {
       Move move = moves.get(i);
       World to = move.to().owing(world.owed() + (counts && move.fails() ? 1 : 0));
-      moves.set(i, new Move(move.from(), move.line(), move.message(), to, move.isCopy()));
+      moves.set(
+          i, new Move(move.from(), move.line(), move.message(), move.before(), to, move.isCopy()));
     }
   }
 
@@ -158,7 +141,13 @@ record Step(
     }
     if (reckoner.mayOverflow()) {
       moves.add(
-          new Move(state, null, Move.NO_MESSAGE, World.OVERFLOWED.restingOn(world.cause()), false));
+          new Move(
+              state,
+              null,
+              Move.NO_MESSAGE,
+              Move.NO_MESSAGE,
+              World.OVERFLOWED.restingOn(world.cause()),
+              false));
     }
   }
 
@@ -187,7 +176,13 @@ record Step(
     for (int i = 0; failure != null && i < message.length; i++) {
       message[i] = Objects.requireNonNull(reckoner.value(failure.get(i), facts));
     }
-    return new Move(world.state(), line, message, to, false);
+    return new Move(
+        world.state(),
+        line,
+        message,
+        failure == null ? Move.NO_MESSAGE : world.variables(),
+        to,
+        false);
   }
 
   private @Nullable Value deadlineNs(int state, Value[] variables, Reckoner reckoner) {

@@ -16,7 +16,9 @@ public final class Entrance {
   /** The type's index in the program. */
   public final int type;
 
-  /** The parameters that its events bind. */
+  /**
+   * {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}.
+   */
   public final int mask;
 
   /** From this time on no route starts or stops, and no member is replaced. It is not negative. */
@@ -26,41 +28,61 @@ public final class Entrance {
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
   private EventType eventType;
+  private boolean isWide;
   private long members;
   private long steadyMembers;
+  private long steadyOpeners;
 
   Entrance(int id, RuleFamily family, int slot, Route route) {
     this.id = id;
     this.family = family;
     this.slot = slot;
     this.type = route.type().index();
-    this.mask = route.mask();
-    this.isWhole = mask == family.fullMask();
+    this.isWhole =
+        route.rule().fullMask() == family.fullMask()
+            ? route.mask() == family.fullMask()
+            : (route.mask() >>> family.ownParameter() & 1) != 0;
+    this.mask = isWhole ? family.fullMask() : route.mask();
     this.anyRoute = route;
     this.eventType = route.type();
   }
 
   void disconnect() {
     connections.clear();
+    isWide = false;
     members = 0;
     steadyMembers = 0;
+    steadyOpeners = 0;
     steadyFromNs = 0;
   }
 
   void connect(int member, Route route) {
     connections.add(new Connection(member, route));
-    anyRoute = route;
+    boolean hasWideKeys =
+        (family.wide >>> member & 1) != 0 && route.mask() != 1 << family.ownParameter();
+    anyRoute = isWide && !hasWideKeys ? anyRoute : route;
+    isWide |= hasWideKeys;
     eventType = route.type();
     members |= 1L << member;
     steadyMembers |= route.appliesAt(Long.MAX_VALUE - 1) ? 1L << member : 0;
+    boolean opens = isWhole && route.rule().drainFromNs() == Long.MAX_VALUE;
+    steadyOpeners |= opens ? steadyMembers & 1L << member : 0;
     for (long changeNs : new long[] {route.fromNs(), route.untilNs(), route.rule().drainFromNs()}) {
       steadyFromNs = changeNs == Long.MAX_VALUE ? steadyFromNs : Math.max(steadyFromNs, changeNs);
     }
   }
 
-  /** Whether its events bind every parameter. Any other is a parent's event. */
+  /** Whether its events bind the family's keys. Any other is a parent's event. */
   public boolean isWhole() {
     return isWhole;
+  }
+
+  /**
+   * Whether it reaches a {@linkplain RuleFamily#wide wide} member with other keys than the
+   * family's.
+   */
+  public boolean isWide() {
+    return isWide;
   }
 
   /** Whether its events change no instance of any member, and so are spread over positions. */
@@ -78,6 +100,11 @@ public final class Entrance {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
   }
 
+  /** From this time on, every accepted event applies to some member. */
+  public long openFromNs() {
+    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
+  }
+
   private long membersEarlier(long timeNs) {
     long applying = 0;
     for (Connection each : connections) {
@@ -88,6 +115,10 @@ public final class Entrance {
 
   /** Those of them that make fresh instances then. */
   long openersAt(long timeNs) {
+    return timeNs >= steadyFromNs ? steadyOpeners : openersEarlier(timeNs);
+  }
+
+  private long openersEarlier(long timeNs) {
     long openers = 0;
     for (Connection each : connections) {
       openers |= timeNs < each.route.rule().drainFromNs() ? 1L << each.member : 0;
@@ -104,7 +135,7 @@ public final class Entrance {
     }
   }
 
-  /** Returns some member's route. All bind the same fields and give the same positions. */
+  /** Returns some member's route: a wide one's, if it can. All give the same positions. */
   public Route anyRoute() {
     return anyRoute;
   }

@@ -91,7 +91,7 @@ final class RingPages {
   /** Writes the words of one of a page's rows. */
   void write(RingPage page, long row, long[] words) {
     int added = page.ring.write(row, words) & ~page.grades;
-    if (added != 0) {
+    if (added != 0 && page.ring.timedStamps.length > 0) {
       page.grades |= added;
       countGrades(added, 1);
     }
@@ -134,10 +134,12 @@ final class RingPages {
     }
   }
 
-  /** See {@link Slabs#settle}. */
-  void settle(RingPage page) {
-    page.block = slabs.settleRun(page.block, page.bytes);
+  /** Does what {@link Slabs#settle} does, and tells whether the page has moved. */
+  boolean settle(RingPage page) {
+    int before = page.block;
+    page.block = slabs.settleRun(before, page.bytes);
     page.base = slabs.address(page.block);
+    return page.block != before;
   }
 
   long heapBytes() {

@@ -11,7 +11,6 @@ import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.Layout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * piece  = { SHAPE shape | SOURCE number, name, incarnation | ROWS rows }
- * shape  = stamps, numbers, and for each part: its rule's index and key, what a ShapePart has, and
- *          the rule's trigger for each slot. It holds for the rows up to the next shape
+ * shape  = stamps, numbers, the mask of a row's keys, that of the keys of its narrow parts, and for
+ *          each part: its rule's index and key, what a ShapePart has, and the rule's trigger for
+ *          each slot. It holds for the rows up to the next shape
  * rows   = how many; a column for each word of a row; the keys of each
  * column = the least value, a width, and each value less the least in so many bytes
  * </pre>
@@ -46,7 +46,10 @@ public final class RingSnapshot implements AutoCloseable {
   private final Sources sources;
   private final @Nullable PositionRange filter;
   private final Deque<RingPage.Claim> claims = new ArrayDeque<>();
-  private final BitSet named = new BitSet();
+
+  /** By source. Every source of a claimed row is known when the snapshot starts. */
+  private final boolean[] isNamed;
+
   private final RowKey key = new RowKey();
   private long[] rows = {};
   private long[] values = {};
@@ -57,6 +60,7 @@ public final class RingSnapshot implements AutoCloseable {
     this.store = store;
     this.sources = store.engine.sources();
     this.filter = filter;
+    this.isNamed = new boolean[sources.size()];
     // A claimed row cannot change in place, and a claimed page cannot go.
     Comparator<RowRing> busiestFirst = Comparator.comparingLong(RingSnapshot::longestTimerNs);
     for (RowRing ring : store.rings.stream().sorted(busiestFirst).toList()) {
@@ -105,13 +109,13 @@ public final class RingSnapshot implements AutoCloseable {
   }
 
   private int keepInRange(RowRing ring, int count, PositionRange range) {
-    Layout layout = ring.shape.family.rule(0).layout();
+    Layout layout = ring.layout();
     int kept = 0;
     for (int i = 0; i < count; i++) {
       key.load(ring, rows[i]);
       rows[kept] = rows[i];
       kept +=
-          range.overlaps(key.positions(store.program, layout, ring.fullMask, key.bytes, 0)) ? 1 : 0;
+          range.overlaps(key.positions(store.program, layout, ring.keyMask, key.bytes, 0)) ? 1 : 0;
     }
     return kept;
   }
@@ -150,6 +154,8 @@ public final class RingSnapshot implements AutoCloseable {
     out.writeByte(SHAPE);
     out.writeVarint(ring.shape.stamps);
     out.writeVarint(ring.shape.numbers);
+    out.writeVarint(ring.keyMask);
+    out.writeVarint(ring.ownMask);
     out.writeVarint(ring.parts.length);
     for (RingPart each : ring.parts) {
       ShapePart part = each.part;
@@ -174,8 +180,8 @@ public final class RingSnapshot implements AutoCloseable {
   private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
     for (int i = 0; i < count; i++) {
       int source = RowImage.source(ring.origin(rows[i], stamp));
-      if (!named.get(source) && source != RingInstance.TIMER) {
-        named.set(source);
+      if (source != RingInstance.TIMER && !isNamed[source]) {
+        isNamed[source] = true;
         out.writeByte(SOURCE);
         out.writeVarint(source);
         out.writeBytes(sources.nameUtf8(source));
@@ -207,7 +213,7 @@ public final class RingSnapshot implements AutoCloseable {
     byte[] bytes = out.array();
     for (int i = 0; i < count; i++) {
       Memory.read(rows[i] + ring.keyAt, bytes, at, ring.keyBytes);
-      at += RowKey.length(bytes, at, ring.fullMask);
+      at += ring.keysLength(rows[i], ring.keyMask);
     }
     out.truncate(at);
   }

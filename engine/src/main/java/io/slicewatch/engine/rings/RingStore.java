@@ -3,7 +3,6 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Instance;
@@ -34,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>place</em> names a row. It is good until that row is put or handed over, or {@link
  * #tidy} is called. A row's <em>hash</em> is its keys', {@linkplain Binding#combine combined}, xor
- * its family's salt.
+ * its family's salt. A row with a wide member's instance stores that member's keys, and is still
+ * found by the family's own.
  */
 public final class RingStore {
   /** The place of no row. */
   public static final long NONE = 0;
 
-  /** An instance with a step whose time may be further off than this stays in the engine. */
+  /** A deadline that may be further off than this is left to the engine, and holds no cut back. */
   public static final int MOST_ERROR_NS = 1 << 26;
 
   final Engine engine;
@@ -48,6 +48,7 @@ public final class RingStore {
   final RingPages pages;
   final HashIndex index;
   final RingFetcher fetcher;
+  final HandOverQueue leaving = new HandOverQueue(this);
   final List<RowRing> rings = new ArrayList<>();
   Program program;
 
@@ -62,7 +63,10 @@ public final class RingStore {
   private final RingTidier tidier = new RingTidier(this);
   private final RingReader reader = new RingReader(this);
   private final RingInstance instance = new RingInstance();
+  private final RingInstance moving = new RingInstance();
   private final RowKey rowKey = new RowKey();
+  private final WideKeys storedKeys = new WideKeys();
+  private final WideKeys addedKeys = new WideKeys();
   private final RowImage image = new RowImage();
   private final long[] story = new long[6];
   private @Nullable RowRing[] ringsByShape = {};
@@ -115,12 +119,20 @@ public final class RingStore {
 
   /** Overlaps the cache misses that finding and putting some rows would have. */
   public void fetch(long[] hashes, int from, int to) {
-    fetcher.fetch(hashes, from, to, true);
+    fetcher.fetch(hashes, from, to);
   }
 
   /** Keys in one shard share the high bits of their hashes, and families differ only in those. */
   static int indexHash(long hash) {
     return (int) (hash ^ hash >>> Integer.SIZE);
+  }
+
+  /** Returns the hash of the row for the keys of one whole binding of a rule that has a family. */
+  public long rowHash(int rule, byte[] keys, int at) {
+    RuleFamily family = requireNonNull(families.of(rule));
+    int mask = program.rule(rule).fullMask();
+    int ownMask = mask == family.fullMask() ? mask : 1 << family.ownParameter();
+    return RowKey.hash(program, keys, at, mask, ownMask) ^ family.salt;
   }
 
   /** Returns false if no row has a hash. It reads only the index, and is seldom wrongly true. */
@@ -149,41 +161,77 @@ public final class RingStore {
     page.ring.read(page.address(RingPages.numberOf((int) place)), into.words);
   }
 
+  /** Returns false only if the row at a place has a wide part, and that has other keys. */
+  public boolean hasWideKeys(long place, WideKeys wide) {
+    if (place == NONE) {
+      return true;
+    }
+    RingPage page = pages.of((int) place);
+    long row = page.address(RingPages.numberOf((int) place));
+    return !page.ring.isWide || page.ring.stores(row, wide.bytes, wide.at, wide.length);
+  }
+
+  /** Copies the keys of a row that has a wide part. */
+  public WideKeys readWideKeys(long place, WideKeys into) {
+    RingPage page = pages.of((int) place);
+    int mask = page.ring.keyMask;
+    RowKey copy = new RowKey();
+    copy.load(page.ring, page.address(RingPages.numberOf((int) place)));
+    return into.set(
+        copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
+  }
+
+  /** Does the same with no wide keys. */
+  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
+    return put(hash, place, key, at, length, row, null);
+  }
+
   /**
    * Replaces the row at a place, or adds one, and returns its place. An empty shape removes it.
    *
    * @param place what {@link #find} gives for these keys
+   * @param given the keys for the row's first wide part. A row that has one keeps its own
    */
-  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
-    long weight = DigestTerms.weight((int) hash, 0);
-    if (place == NONE) {
-      return row.shape.members == 0 ? NONE : insert(hash, key, at, length, row);
-    }
-    RingPage page = pages.of((int) place);
+  public long put(
+      long hash,
+      long place,
+      byte[] key,
+      int at,
+      int length,
+      RowImage row,
+      @Nullable WideKeys given) {
+    RingPage page = place == NONE ? null : pages.of((int) place);
+    WideKeys wide =
+        page != null && page.ring.isWide && (given == null || !hasWideKeys(place, given))
+            ? readWideKeys(place, storedKeys)
+            : given;
+    long hashes = RowSums.hashes(hash, wide == null ? 0 : wide.hash);
     int number = RingPages.numberOf((int) place);
-    if (page.mayOverwrite(number, row)) {
-      overwrite(page, page.address(number), row.words, weight);
+    if (page != null && page.mayOverwrite(number, row)) {
+      overwrite(page, page.address(number), row.words, hashes);
       return place;
+    } else if (page != null) {
+      end(page, number, hashes);
     }
-    end(page, number, weight);
-    int ref =
-        row.shape.members == 0
-            ? 0
-            : append(lastPage(row, length), weight, key, at, length, row.words);
-    relink(indexHash(hash), (int) place, ref);
+    int ref = 0;
+    if (RowRing.isWide(row.shape)) {
+      WideKeys keys = requireNonNull(wide);
+      ref = append(lastPage(row, keys.length), hashes, keys.bytes, keys.at, keys.length, row.words);
+    } else if (row.shape.members != 0) {
+      ref = append(lastPage(row, length), hashes, key, at, length, row.words);
+    }
+    if (page != null) {
+      relink(indexHash(hash), (int) place, ref);
+    } else if (ref != 0) {
+      foundRef = 0;
+      index.add(indexHash(hash), ref);
+    }
     return Integer.toUnsignedLong(ref);
   }
 
-  private long insert(long hash, byte[] key, int at, int length, RowImage row) {
-    long weight = DigestTerms.weight((int) hash, 0);
-    int ref = append(lastPage(row, length), weight, key, at, length, row.words);
-    foundRef = 0;
-    index.add(indexHash(hash), ref);
-    return Integer.toUnsignedLong(ref);
-  }
-
-  void end(RingPage page, int number, long weight) {
-    page.end(number, weight);
+  void end(RingPage page, int number, long hashes) {
+    page.end(number, hashes);
+    page.usedAt = pages.serials();
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -194,10 +242,11 @@ public final class RingStore {
     foundRef = 0;
   }
 
-  void overwrite(RingPage page, long row, long[] words, long weight) {
-    page.removeTerms(row, weight);
+  void overwrite(RingPage page, long row, long[] words, long hashes) {
+    page.usedAt = pages.serials();
+    page.removeTerms(row, hashes);
     pages.write(page, row, words);
-    page.addTerms(row, words, weight);
+    page.addTerms(row, words, hashes);
   }
 
   /** Has the index name another row in place of one, or with 0 none. */
@@ -213,19 +262,19 @@ public final class RingStore {
 
   /** Returns the page for a new row. */
   RingPage lastPage(RowImage row, int keyLength) {
-    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.needsWidth(row));
+    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.hasFarStamps(row));
     RingPage last = ring.last;
-    return last == null || last.isFull() ? pages.add(ring, null) : last;
+    return last == null || last.isFull() ? tidier.extend(ring) : last;
   }
 
   /** Adds a row to a page that has room, and returns its ref. */
-  int append(RingPage page, long weight, byte[] key, int at, int length, long[] words) {
+  int append(RingPage page, long hashes, byte[] key, int at, int length, long[] words) {
     RowRing ring = page.ring;
     int number = page.count;
     long row = page.address(number);
     pages.write(page, row, words);
     Memory.write(row + ring.keyAt, key, at, length);
-    page.admit(row, words, weight);
+    page.admit(row, words, hashes);
     if (ring.parentMasks.length > 0) {
       addParents(page, key, at);
     }
@@ -235,24 +284,24 @@ public final class RingStore {
 
   private void addParents(RingPage page, byte[] key, int at) {
     for (int mask : page.ring.parentMasks) {
-      page.addParent(RowKey.hash(program, key, at, page.ring.fullMask, mask));
+      page.addParent(RowKey.hash(program, key, at, page.ring.keyMask, mask));
     }
     page.filledAt = pages.clock;
   }
 
-  private RowRing ring(RowShape shape, int keyBytes, boolean isWide) {
+  private RowRing ring(RowShape shape, int keyBytes, boolean isFar) {
     RowRing ring = shape.id < ringsByShape.length ? ringsByShape[shape.id] : null;
-    while (ring != null && (ring.keyBytes != keyBytes || ring.isWide != isWide)) {
+    while (ring != null && (ring.keyBytes != keyBytes || ring.isFar != isFar)) {
       ring = ring.sibling;
     }
-    return ring != null ? ring : addRing(shape, keyBytes, isWide);
+    return ring != null ? ring : addRing(shape, keyBytes, isFar);
   }
 
-  private RowRing addRing(RowShape shape, int keyBytes, boolean isWide) {
+  private RowRing addRing(RowShape shape, int keyBytes, boolean isFar) {
     if (shape.id >= ringsByShape.length) {
       ringsByShape = Arrays.copyOf(ringsByShape, 2 * shape.id + 1);
     }
-    RowRing ring = new RowRing(shape, keyBytes, isWide, ringsByShape[shape.id], cuts);
+    RowRing ring = new RowRing(shape, keyBytes, isFar, ringsByShape[shape.id], cuts);
     ringsByShape[shape.id] = ring;
     rings.add(ring);
     for (RingPart part : ring.parts) {
@@ -269,8 +318,8 @@ public final class RingStore {
   }
 
   /**
-   * Takes some members' instances out of a row. The live ones become rows of the engine. Returns
-   * the place of the rest.
+   * Takes some members' instances out of a row. The live ones become rows of the engine. Any that
+   * have expired go too, whoever's they are. Returns the place of the rest.
    */
   public long handOver(long hash, long place, long members) {
     if (place == NONE) {
@@ -278,32 +327,30 @@ public final class RingStore {
     }
     RingPage page = pages.of((int) place);
     RowRing ring = page.ring;
-    if ((ring.shape.members & members) == 0) {
+    long row = page.address(RingPages.numberOf((int) place));
+    long live = ring.liveMembers(row, -1L);
+    if (live == ring.shape.members && (live & members) == 0) {
       return place;
     }
-    long row = page.address(RingPages.numberOf((int) place));
     rowKey.load(ring, row);
     read(place, image);
-    long gone = members;
     for (RingPart part : ring.parts) {
-      if (!part.isLive(row)) {
-        gone |= part.bit;
-      } else if ((part.bit & members) != 0) {
-        instance.read(
-            program.rule(part.rule), part.part, image.words, ring.shape.stamps, part.triggerBySlot);
-        instance.setKey(rowKey.bytes, 0);
-        engineRows.add(instance);
+      if ((part.bit & live & members) != 0) {
+        part.read(program, image.words, rowKey, moving);
+        engineRows.add(moving);
       }
     }
-    moves.drop(image, gone & ring.shape.members);
-    return put(hash, place, rowKey.bytes, 0, rowKey.length, image);
+    moves.drop(image, ring.shape.members & (members | ~live));
+    return putLoaded(hash, place, ring);
   }
 
-  /** Does the same for a row that was not found by its hash. */
-  void handOver(RingPage page, int number, long members) {
-    rowKey.load(page.ring, page.address(number));
-    long place = Integer.toUnsignedLong(RingPages.ref(page, number));
-    handOver(rowKey.rowHash(page.ring, program), place, members);
+  /** Puts {@link #image} in the place of a row whose keys are in {@link #rowKey}. */
+  private long putLoaded(long hash, long place, RowRing ring) {
+    byte[] keys = rowKey.bytes;
+    int at = RowKey.start(keys, 0, ring.ownMask);
+    int wideHash = RowSums.hash(rowKey.digestHashes(ring, program, hash), true);
+    WideKeys wide = ring.isWide ? storedKeys.set(keys, 0, rowKey.length, wideHash) : null;
+    return put(hash, place, keys, at, RowKey.length(keys, at, ring.ownMask), image, wide);
   }
 
   /**
@@ -324,14 +371,31 @@ public final class RingStore {
    */
   public boolean handOverDue(
       int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
+    return handOverDue(rule, afterNs, untilNs, states, 0, mostRows);
+  }
+
+  /** Does the same for those whose deadlines may be off by over {@link #MOST_ERROR_NS}. */
+  public boolean handOverBadlyTimed(int rule, long afterNs, long untilNs, int mostRows) {
+    return handOverDue(
+        rule, afterNs, untilNs, _ -> true, ErrorGrade.of(MOST_ERROR_NS) + 1, mostRows);
+  }
+
+  private boolean handOverDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, int leastGrade, int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
-      if (part.ring.rows > 0
-          && part.hasTimer()
-          && states.test(part.part.state())
-          && !part.forEachDue(
-              afterNs, untilNs, (page, number) -> handOverIfAllowed(page, number, part.bit))) {
-        return false;
+      if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
+        boolean isDone =
+            part.forEachDue(
+                afterNs,
+                untilNs,
+                (page, number) ->
+                    part.grade(page.address(number)) < leastGrade
+                        || handOverIfAllowed(page, number, part.bit));
+        leaving.flush();
+        if (!isDone) {
+          return false;
+        }
       }
     }
     return true;
@@ -341,7 +405,7 @@ public final class RingStore {
     if (rowsLeft-- <= 0) {
       return false;
     }
-    handOver(page, number, members);
+    leaving.add(page, number, members);
     return true;
   }
 
@@ -355,7 +419,7 @@ public final class RingStore {
     return false;
   }
 
-  /** No step that a row here remembers has a time that may be further off than this. */
+  /** No deadline here may be further off than this. */
   public int worstErrorNs() {
     return ErrorGrade.errorNs(pages.worstGrade());
   }
@@ -379,9 +443,14 @@ public final class RingStore {
     return engineRows.hasAny(rule);
   }
 
-  /** Returns false if the engine has no row whose keys have a hash, the low half of a row's. */
-  public boolean engineMayHaveRow(int rule, int hash) {
-    return engineRows.mayHave(rule, hash);
+  /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
+  public void markEngineRows(int rule, int mask, int[] hashes, int count, boolean[] marks) {
+    fetcher.mark(engineRows.index(rule, mask), hashes, count, marks);
+  }
+
+  /** Does the same for one hash. */
+  public boolean engineMayHaveRows(int rule, int mask, int hash) {
+    return engineRows.index(rule, mask).mayHave(hash);
   }
 
   /** Whether the engine has a row for a whole binding. The hash is the low half of a row's. */
@@ -393,14 +462,30 @@ public final class RingStore {
    * Moves an instance from the engine to the rings, if there is one and it fits a shape. The
    * reasoning about races and gaps must keep nothing about its binding. This ends the place of the
    * keys' row.
+   *
+   * @param hash the row's
+   * @param key the rule's keys, which for a wide member are the wide ones
    */
   public boolean takeBack(int rule, long hash, byte[] key, int at, int length) {
     boolean isTaken =
-        engineRows.read(rule, key, at, instance) && add(instance, hash, key, at, length);
+        !hasSiblings(rule, key, at, length)
+            && engineRows.read(rule, key, at, instance)
+            && add(instance, hash, key, at, length);
     if (isTaken) {
       engineRows.remove(rule, key, at);
     }
     return isTaken;
+  }
+
+  /** See {@link RuleFamily#steppedByOwnKey}. */
+  private boolean hasSiblings(int rule, byte[] key, int at, int length) {
+    RuleFamily family = requireNonNull(families.of(rule));
+    List<Instance> all = new ArrayList<>();
+    if ((family.steppedByOwnKey >>> families.member(rule) & 1) != 0) {
+      Binding whole = new Binding(family.wideMask(), Arrays.copyOfRange(key, at, at + length));
+      engine.forEachContaining(rule, whole.project(1 << family.ownParameter()), all::add);
+    }
+    return all.size() > 1;
   }
 
   /** Adds an instance to its keys' row, unless it fits no shape. */
@@ -412,20 +497,34 @@ public final class RingStore {
         && tell(added.changed, 4, family, member))) {
       return false;
     }
-    long place = find(hash, family, key, at, length);
+    boolean isWide = (family.wide >>> member & 1) != 0;
+    int ownAt = isWide ? RowKey.start(key, at, 1 << family.ownParameter()) : at;
+    int ownLength = RowKey.length(key, ownAt, family.fullMask());
+    int mask = isWide ? family.wideMask() : 0;
+    WideKeys wide =
+        isWide
+            ? addedKeys.set(key, at, length, (int) RowKey.hash(program, key, at, mask, mask))
+            : null;
+    // This drops what has expired, and with it any wide keys that are no longer needed.
+    long place = handOver(hash, find(hash, family, key, ownAt, ownLength), 0);
     image.shape = family.empty;
     if (place != NONE) {
-      RingPage page = pages.of((int) place);
-      long row = page.address(RingPages.numberOf((int) place));
       read(place, image);
-      moves.drop(image, image.shape.members & ~page.ring.liveMembers(row, -1L));
     }
-    if (!moves.add(
-        image, member, added.state, added.openedState, added.enteredFrom, story, added.variables)) {
-      return false;
+    boolean isAdded =
+        (wide == null || hasWideKeys(place, wide))
+            && moves.add(
+                image,
+                member,
+                added.state,
+                added.openedState,
+                added.enteredFrom,
+                story,
+                added.variables);
+    if (isAdded) {
+      put(hash, place, key, ownAt, ownLength, image, wide);
     }
-    put(hash, place, key, at, length, image);
-    return true;
+    return isAdded;
   }
 
   /** Puts a step in {@link #story}, and tells whether a row may have it. */
@@ -462,7 +561,7 @@ public final class RingStore {
 
   /**
    * Gives memory back, with work in proportion to the rows that have been added since last time. If
-   * memory is full, it hands over the oldest rows.
+   * memory is full, it hands over the rows that have been idle longest.
    */
   public void tidy() {
     foundRef = 0;

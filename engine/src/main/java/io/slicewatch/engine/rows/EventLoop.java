@@ -4,11 +4,15 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Takes a block's matches in turn, and puts timers and the gap hooks in their places among them.
  */
 final class EventLoop {
+  /** So few rows stay in the cache, as behind a sieve, and need no warming. */
+  private static final int CACHED_ROWS = 4096;
+
   private final RowEngine engine;
   private final MatchedBlock matched;
   private final DecodedEvents events;
@@ -82,12 +86,20 @@ final class EventLoop {
 
   /** Fetches what {@link #apply} would, and takes no step. */
   void warm(EventBlock block, BitSet rules) {
+    if (rules.stream().allMatch(this::hasFewRows)) {
+      return;
+    }
     for (int event = 0; event < block.size(); ) {
       event = matched.fill(block, event, rules);
       for (int from = 0; from < matched.matches.wantedCount; ) {
         from += fetch(from, matched.matches.wantedCount);
       }
     }
+  }
+
+  private boolean hasFewRows(int rule) {
+    RuleRun run = engine.runIfStarted(rule);
+    return run == null || LongStream.of(run.countByState()).sum() < CACHED_ROWS;
   }
 
   void forgetPlans() {
@@ -166,6 +178,9 @@ final class EventLoop {
       } else if (!fireBefore(run, events.timeNs(record))) {
         return step;
       } else if (watched && run.unfinished == null) {
+        if (plan.route.hasWindows()) {
+          engine.windows().apply(plan.route, block, events.event(record));
+        }
         applyWatched(block, plan, match);
       } else {
         stepper.applyEvent(plan, events, match);

@@ -1,9 +1,13 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.rings.EngineRows;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves instances between the engine's rows and the rings. Only rules with one level have rings,
@@ -16,6 +20,11 @@ final class RingBridge implements EngineRows {
   private final BoundKeys keys = new BoundKeys();
   private final Row row = new Row();
 
+  /** While rows that are idle are being added, their pages. */
+  private @Nullable Set<Integer> idlePages;
+
+  private int lastPage;
+
   RingBridge(RowEngine engine, RowStore store, Spiller spiller) {
     this.engine = engine;
     this.store = store;
@@ -26,6 +35,17 @@ final class RingBridge implements EngineRows {
   public boolean hasAny(int rule) {
     RuleRun run = engine.runIfStarted(rule);
     return run != null && run.tables[0].index.size() > 0;
+  }
+
+  @Override
+  public HashIndex index(int rule, int mask) {
+    Table table = engine.run(rule).tables[0];
+    for (Kin kin : table.kins) {
+      if (kin.mask == mask) {
+        return kin.index;
+      }
+    }
+    return table.index;
   }
 
   @Override
@@ -46,6 +66,15 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
+  public void fetch(int rule, int[] hashes, int count) {
+    RuleRun run = engine.runIfStarted(rule);
+    for (int i = 0; run != null && i < count; i++) {
+      store.prefetch.add(run.tables[0].index, hashes[i], Prefetch.NO_ROW);
+    }
+    store.prefetch.fetchLookups();
+  }
+
+  @Override
   public void add(RingInstance instance) {
     Table table = engine.run(instance.rule).tables[0];
     if (table.movedKin != null) {
@@ -53,7 +82,12 @@ final class RingBridge implements EngineRows {
     }
     toRow(instance, table.run.rule, row);
     keys.view(instance.keyBytes, instance.keyAt, table.mask, table.run.program);
-    table.insert(keys, row, instance.variables);
+    int ref = table.append(keys, row, instance.variables);
+    table.link(ref, keys);
+    if (idlePages != null && RowStore.pageOf(ref) != lastPage) {
+      lastPage = RowStore.pageOf(ref);
+      idlePages.add(lastPage);
+    }
   }
 
   /** The row of an earlier instance stays for a while if it ended as one of a group. */
@@ -124,7 +158,12 @@ final class RingBridge implements EngineRows {
   }
 
   @Override
-  public void spill() {
-    spiller.relieveInBulk();
+  public void addIdle(Runnable adding) {
+    Set<Integer> pages = new LinkedHashSet<>();
+    idlePages = pages;
+    lastPage = 0;
+    adding.run();
+    idlePages = null;
+    spiller.spillIfFull(pages);
   }
 }

@@ -66,8 +66,12 @@ final class Stepper {
     cause = Cause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
     eventKeys.view(events, record, Matches.cell(match), plan.mask);
-    frame.event(
-        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    if (plan.route.hasWindows()) {
+      frame.event(plan.route.stepType(), block.stepBytes(event, plan.route), 0, timeNs);
+    } else {
+      frame.event(
+          events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    }
     Table table = plan.table;
     if (table != null && plan.run.unfinished == null) {
       Guest guest = table.asGuest;
@@ -258,7 +262,7 @@ final class Stepper {
   private void conclude(Table table, BoundKeys keys, @Nullable Route route, Line line) {
     if (line.fails()) {
       reporter.setEvent(block, event);
-      reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
+      reporter.violation(table, keys, row, route, timeNs, line, frame);
     }
     if (line.target() >= 0) {
       row.enter(line.target(), frame.deadlineNs(), timeNs, cause);

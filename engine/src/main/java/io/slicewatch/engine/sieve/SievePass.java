@@ -6,7 +6,6 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -16,6 +15,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +145,8 @@ final class SievePass {
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
     families.forEach(FamilyTerms::readCuts);
+    int[] counts = window.countDue(times, terms.entrances.length);
+    weighParents(terms, counts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
     new LoneKeys(sieve, terms, times, steps).takeAll();
     new KeyScan(rings, window, steps).run();
@@ -162,14 +164,14 @@ final class SievePass {
     });
     BitSet behind = (BitSet) sieved.clone();
     behind.andNot(reached.getOrDefault(times.untilNs(), new BitSet()));
-    if (!behind.isEmpty()) {
-      sieve.undoLog.undo(rings, window);
-    }
+    IntList undone = behind.isEmpty() ? new IntList() : undo(behind, terms);
     reached.forEach((timeNs, rules) -> {
       if (!behind.isEmpty()) {
-        steps.takeAgain(rules, timeNs);
+        steps.takeAgain(undone, rules, timeNs);
       }
-      advance(rules, times.endingAt(timeNs), terms, groups);
+      PassTimes taken = times.endingAt(timeNs);
+      int[] due = behind.isEmpty() ? counts : window.countDue(taken, counts.length);
+      advance(rules, taken, due, terms, groups);
     });
     sieve.undoLog.clear();
     if (behind.isEmpty() && steps.returning.size() > 0) {
@@ -177,10 +179,34 @@ final class SievePass {
     }
   }
 
+  /** Puts back the rows that may be ahead of some rules, and returns their keys. */
+  private IntList undo(BitSet behind, PassTerms terms) {
+    BitSet stayed = (BitSet) behind.clone();
+    reached.values().forEach(stayed::andNot);
+    long leastNs = stayed.isEmpty() ? Collections.min(reached.keySet()) : extent.cutNs();
+    boolean[] isBehind = new boolean[terms.families.length];
+    for (int id = 0; id < isBehind.length; id++) {
+      isBehind[id] = terms.families[id].among(behind) != 0;
+    }
+    BitSet keys = new BitSet();
+    for (int i = 0; i < window.headCount; i++) {
+      int head = window.heads[i];
+      boolean isLater = i >= window.aloneCount || window.timesNs[head] > leastNs;
+      keys.set(head, isBehind[window.entrances[head]] && isLater);
+    }
+    sieve.undoLog.undo(rings, window, isBehind, keys);
+    IntList undone = new IntList();
+    keys.stream().forEach(undone::add);
+    return undone;
+  }
+
   /** The engine gets the timers that do something, and all that may race with what is unseen. */
   private void handOverDue(FamilyTerms terms, PassTimes times) {
     long cutNs = times.cutNs();
-    long settledNs = Math.clamp(times.settledNs(), cutNs, times.untilNs());
+    int errorNs = rings.worstErrorNs();
+    int usualNs = Math.min(errorNs, RingStore.MOST_ERROR_NS);
+    long settledNs = Math.clamp(Times.plus(times.settledNs(), -usualNs), cutNs, times.untilNs());
+    long surelyNs = Math.clamp(Times.plus(times.settledNs(), -errorNs), cutNs, settledNs);
     for (long rest = terms.active; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       int rule = terms.rule(member);
@@ -192,11 +218,13 @@ final class SievePass {
           rings.handOverDue(
                   rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
               && (settledNs == times.untilNs()
-                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most));
+                  || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most))
+              && (surelyNs == settledNs
+                  || rings.handOverBadlyTimed(rule, surelyNs, settledNs, most));
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (times.errorNs() > 0 && rings.hasDue(rule, cutNs, settledNs));
+      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.hasDue(rule, cutNs, settledNs));
     }
   }
 
@@ -212,7 +240,7 @@ final class SievePass {
       byte[] key = window.batch(position).keyBytes(window.match(position));
       int at = window.batch(position).keyAt(window.match(position));
       int length = window.batch(position).keyLength(window.match(position));
-      if (members != 0
+      if (family.holdsAny(members)
           && window.timesNs[position] > extent.cutNs()
           && done.add(new Parent(entrance, window.batch(position).binding(window.match(position))))
           && !rings.handOverChildren(
@@ -220,6 +248,15 @@ final class SievePass {
         sitOut(family, members);
       }
     }
+  }
+
+  private void weighParents(PassTerms terms, int[] byEntrance) {
+    int[] matches = new int[rings.families().familyCount()];
+    int[] parents = new int[matches.length];
+    for (int id = 0; id < byEntrance.length; id++) {
+      (terms.isParent[id] ? parents : matches)[terms.entrances[id].family.id] += byEntrance[id];
+    }
+    families.forEach(each -> each.weighParents(matches[each.family.id], parents[each.family.id]));
   }
 
   private void sitOut(FamilyTerms terms, long members) {
@@ -238,9 +275,13 @@ final class SievePass {
     Arrays.fill(fromNs, Long.MAX_VALUE);
     for (int position = 0; position < window.size; position++) {
       long timeNs = window.timesNs[position];
-      long latestNs = window.latestNs(position);
       int id = window.entrances[position];
-      if (times.isDue(timeNs) && latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
+      if (!times.isDue(timeNs)
+          || (timeNs >= fromNs[id] && timeNs + window.mostLateNs <= untilNs[id])) {
+        continue;
+      }
+      long latestNs = window.latestNs(position);
+      if (latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
         if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
           noteOverhang(terms, id, fromNs[id], untilNs[id]);
           fromNs[id] = timeNs;
@@ -282,8 +323,11 @@ final class SievePass {
 
   /** Moves the rings' cuts, and counts the matches that the engine has not. */
   private void advance(
-      BitSet rules, PassTimes times, PassTerms terms, Map<IntList, BitSet> groups) {
-    int[] byEntrance = window.countDue(times, terms.entrances.length);
+      BitSet rules,
+      PassTimes times,
+      int[] byEntrance,
+      PassTerms terms,
+      Map<IntList, BitSet> groups) {
     long[] matches = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
@@ -318,18 +362,10 @@ final class SievePass {
     for (int i = 0; i < steps.returning.size(); i++) {
       int head = steps.returning.get(i);
       FamilyTerms family = terms.families[window.entrances[head]];
-      BatchMatches batch = window.batch(head);
-      int match = window.match(head);
+      int widest = window.widest(head, terms);
       for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
-        int member = Long.numberOfTrailingZeros(rest);
-        if (!engine.isInterrupted(family.rule(member)) && !family.keeps(member, batch, match)) {
-          rings.takeBack(
-              family.rule(member),
-              window.hashes[head],
-              batch.keyBytes(match),
-              batch.keyAt(match),
-              batch.keyLength(match));
-        }
+        family.takeBack(
+            Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
       }
     }
   }

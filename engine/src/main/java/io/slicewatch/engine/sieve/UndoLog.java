@@ -3,11 +3,13 @@ package io.slicewatch.engine.sieve;
 import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The rows that a pass has changed, as they were at the cut. */
 final class UndoLog {
-  /** For each row its shape's ID above its key's head, and then its words. */
+  /** For each row its shape's ID above its key's head, its place, and then its words. */
   private long[] images = new long[256];
 
   /** For each row that was not copied, its place above its key's head. */
@@ -18,16 +20,17 @@ final class UndoLog {
   private int offered;
 
   /** Copies a row that may be about to change. It counts only if it is {@linkplain #keep kept}. */
-  void offer(int head, RowImage row) {
+  void offer(int head, long place, RowImage row) {
     int words = 2 * row.shape.stamps + row.shape.numbers;
-    if (used + words >= images.length) {
-      images = Arrays.copyOf(images, 2 * (used + words));
+    if (used + words + 2 > images.length) {
+      images = Arrays.copyOf(images, 2 * (used + words + 2));
     }
     images[used] = (long) row.shape.id << Integer.SIZE | head;
+    images[used + 1] = place;
     for (int word = 0; word < words; word++) {
-      images[used + 1 + word] = row.words[word];
+      images[used + 2 + word] = row.words[word];
     }
-    offered = used + 1 + words;
+    offered = used + 2 + words;
   }
 
   void keep() {
@@ -42,34 +45,46 @@ final class UndoLog {
     ended[endedCount++] = place << Integer.SIZE | head;
   }
 
-  /** Puts every row back. */
-  void undo(RingStore rings, MatchWindow window) {
+  /**
+   * Puts back the rows of some keys. It adds to those the keys whose rows were copied, in the
+   * entrances that are behind, since a deadline may have passed in them.
+   */
+  void undo(RingStore rings, MatchWindow window, boolean[] isBehind, BitSet heads) {
     RowImage row = new RowImage();
-    for (int at = 0, words; at < used; at += 1 + words) {
+    for (int at = 0, words; at < used; at += 2 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
-      System.arraycopy(images, at + 1, row.words, 0, words);
-      put(rings, window, (int) images[at], row);
+      if (isBehind[window.entrances[(int) images[at]]]) {
+        System.arraycopy(images, at + 2, row.words, 0, words);
+        put(rings, window, (int) images[at], images[at + 1], row);
+        heads.set((int) images[at]);
+      }
     }
     for (int i = 0; i < endedCount; i++) {
       int head = (int) ended[i];
+      if (!heads.get(head)) {
+        continue;
+      }
       row.shape = rings.families().entrance(window.entrances[head]).family.empty;
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
       }
-      put(rings, window, head, row);
+      put(rings, window, head, ended[i] >>> Integer.SIZE, row);
     }
     clear();
   }
 
-  private static void put(RingStore rings, MatchWindow window, int head, RowImage row) {
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    long hash = window.hashes[head];
+  /** The wide keys are read from where the row was, since no event need have them. */
+  private static void put(
+      RingStore rings, MatchWindow window, int position, long oldPlace, RowImage row) {
+    BatchMatches batch = window.batch(position);
+    int match = window.match(position);
+    long hash = window.hashes[position];
     byte[] key = batch.keyBytes(match);
     int length = batch.keyLength(match);
     long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
-    rings.put(hash, place, key, batch.keyAt(match), length, row);
+    WideKeys wide = row.shape.isWide ? rings.readWideKeys(oldPlace, new WideKeys()) : null;
+    rings.put(hash, place, key, batch.keyAt(match), length, row, wide);
   }
 
   long bytes() {

@@ -11,6 +11,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Varints;
@@ -76,7 +77,8 @@ final class HoldRings implements AutoCloseable {
   private final byte[] fields = new byte[4 * Keys.MAX_PACKED_BYTES];
 
   HoldRings(String text, boolean hasRings) {
-    Program program = Program.of(RuleSet.compile(EVENTS + text));
+    AppliedRules applied = AppliedRules.always(RuleSet.compile(EVENTS + text));
+    Program program = Program.of(List.of(applied.placingByOwnKey(true)), 0);
     engine = Engine.create(program, PositionRange.ALL, new Sources(), _ -> {});
     rules.set(0, program.rules().size());
     if (hasRings) {
@@ -106,9 +108,11 @@ final class HoldRings implements AutoCloseable {
   }
 
   private void step(RingStore rings, Entrance entrance) {
-    byte[] key = Binding.of(entrance.anyRoute(), block, 0).keys();
-    int mask = entrance.mask;
-    long hash = RowKey.hash(engine.program(), key, 0, mask, mask) ^ entrance.family.salt;
+    Binding binding = Binding.of(entrance.anyRoute(), block, 0);
+    byte[] all = binding.keys();
+    byte[] key =
+        entrance.isWide() ? binding.project(1 << entrance.family.ownParameter()).keys() : all;
+    long hash = rings.rowHash(entrance.anyRoute().rule().index(), all, 0);
     long place = rings.find(hash, entrance.family, key, 0, key.length);
     row.shape = entrance.family.empty;
     if (place != RingStore.NONE) {
@@ -119,7 +123,8 @@ final class HoldRings implements AutoCloseable {
         != 0) {
       throw new AssertionError("no move");
     }
-    rings.put(hash, place, key, 0, key.length, row);
+    WideKeys wide = new WideKeys().set(all, 0, all.length, binding.hash(engine.program()));
+    rings.put(hash, place, key, 0, key.length, row, entrance.isWide() ? wide : null);
   }
 
   /** Lets some time pass, and tidies. */

@@ -2,6 +2,7 @@ package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -16,6 +17,7 @@ import io.slicewatch.rules.syntax.Token.Kind;
 import io.slicewatch.rules.syntax.Tokens.Abandon;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +38,20 @@ final class Parser {
   private static final Set<String> ENDS_STATE = Set.of("event", "rule", "state", "}");
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
-  private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow");
+  private static final Set<String> INFO =
+      Set.of("about", "owner", "severity", "runbook", "shadow", "show");
   private static final List<String> RULE_WORDS =
-      List.of("state", "var", "expect", "about", "owner", "severity", "runbook", "shadow");
+      List.of(
+          "state",
+          "var",
+          "window",
+          "expect",
+          "about",
+          "owner",
+          "severity",
+          "runbook",
+          "shadow",
+          "show");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -152,10 +165,12 @@ final class Parser {
     } while (tokens.accept(","));
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
-    Machine machine = new Machine(new ArrayList<>(), new ArrayList<>(), List.of());
+    List<Token> shown = new ArrayList<>();
+    Machine machine =
+        new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
     try {
-      info = info();
+      info = info(shown);
       if (tokens.at("expect")) {
         form = new FormParser(tokens, terms, this).parse();
         machine = FormMachine.outline(form, Map.of());
@@ -167,20 +182,24 @@ final class Parser {
       recover(DECLARATIONS);
     }
     String text = start.file().text().substring(start.start(), tokens.previous().end());
-    rules.add(new RuleDecl(name, parameters, info, machine, form, text, skipped));
+    rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
   }
 
-  private RuleInfo info() {
+  private RuleInfo info(List<Token> shown) {
     Map<String, String> given = new HashMap<>();
     while (!tokens.atEnd() && tokens.atAnyOrEnd(INFO)) {
       Token word = tokens.take();
       Token value = word;
-      if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
+      if (word.is("show")) {
+        do {
+          shown.add(tokens.name("a variable or a field"));
+        } while (tokens.accept(","));
+      } else if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
         value = tokens.take();
       } else if (!word.is("shadow")) {
         value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");
       }
-      if (given.put(word.text(), value.text()) != null) {
+      if (!word.is("show") && given.put(word.text(), value.text()) != null) {
         errors.add(word, word.describe() + " is given twice", "keep one");
       } else if (word.is("runbook") && !value.text().matches("https?://\\S+")) {
         errors.add(value, "a runbook is a link", "start it with https://");
@@ -199,6 +218,8 @@ final class Parser {
       try {
         if (tokens.at("var")) {
           variable(machine);
+        } else if (tokens.at("window")) {
+          window(machine);
         } else if (tokens.accept("state")) {
           state(machine.states());
         } else if (tokens.atAnyOrEnd(INFO)) {
@@ -236,6 +257,35 @@ final class Parser {
             new Syntax.VarDecl(
                 variable,
                 terms.literal("a literal", "start with a number, a string, true or false")));
+  }
+
+  private void window(Machine machine) {
+    String fix = "write window NAME = count(EVENT) in any 1h, or sum, min or max of EVENT.FIELD";
+    Token start = tokens.take();
+    if (!machine.states().isEmpty()) {
+      errors.add(start, "windows come before states", "move it above the first state");
+    }
+    Token name = tokens.name("a window's name");
+    tokens.expect("=", fix);
+    List<String> words = Arrays.stream(Window.Kind.values()).map(Window.Kind::word).toList();
+    if (words.stream().noneMatch(tokens::at)) {
+      throw tokens.expected("'count', 'sum', 'min' or 'max'", words, fix);
+    }
+    Window.Kind kind = Window.Kind.values()[words.indexOf(tokens.take().text())];
+    tokens.expect("(", fix);
+    List<EventRef> named = eventRefs();
+    Token field = null;
+    if (kind != Window.Kind.COUNT) {
+      tokens.expect(".", "name the field too, as in " + kind.word() + "(pay.amount)");
+      field = tokens.name("a field");
+    }
+    Term condition = tokens.accept("if") ? terms.expression() : null;
+    tokens.expect(")", field == null ? "a count takes an event, and perhaps an 'if'" : fix);
+    tokens.expect("in", "give its length, as in: in any 1h");
+    tokens.expect("any", "give its length, as in: in any 1h");
+    machine
+        .windows()
+        .add(new Syntax.WindowDecl(name, kind, named, field, condition, terms.timerDurationNs()));
   }
 
   private void state(List<StateDecl> states) {
