@@ -1,5 +1,7 @@
 # Transport and threads
 
+[What a node costs](node-cost.md) and [direct writes](direct-writes.md) came later, and overrule some of this.
+
 ## The problem
 
 Tallyfin's 40,000 sources send about 160,000 frames a second, most of them a bare promise. A frame's bytes cost
@@ -96,7 +98,7 @@ network and with TLS. What changed:
 | A frame every 750 ms or 1 s | On paper. p99 would pass 1 s, for about 1% of the server's CPU |
 | An acknowledgement every 2 s | On paper. It would save 90 ns, the largest piece left, but it is how a source notices a paused node, and failover would take 2.5 s |
 | A standby connection to the backup, which could push the news | On paper. It doubles the open files, of which a process has 20,000 |
-| [Edge-triggered epoll](transport/edge-triggered.patch) | Built. At 25 events a second for each source, epoll fell from 134 and 130 ns to 86 and 105, and nothing showed in the whole. It still lacks handling for an end of input that shares an edge with data, and for the limit on reads |
+| Edge-triggered epoll | Built, and [taken later](node-cost.md). At 25 events a second for each source, epoll fell from 134 and 130 ns to 86 and 105, and nothing showed in the whole. It still lacks handling for an end of input that shares an edge with data, and for the limit on reads |
 | Hand-written codecs for the log's messages | CBOR was 8% of a node at 100,000 events a second, but a quarter of that was first touches of the heap, and the rest is spread over many messages |
 
 **My wrong guess** was that halving the frames would halve the reading. The first try saved a sixth, because a timer that

@@ -1,0 +1,77 @@
+# What a node costs outside its shards
+
+## The problem
+
+Once the sieve keeps most events from the engine, the rest of a node is a large part of its cost. And since each source of the benchmark has
+[a sender of its own](separate-senders.md), each asks for the time before each frame, which made the sources the largest item.
+
+## Where the time went
+
+An idle machine, four nodes of five cores, 1M events/s from 20,000 sources, 28 s of warm-up and 20 s under async-profiler. Before and after ran alternately, three times each. The
+first run of "before" fell 28 s behind, at 13.6 CPU-s per million, and is left out of the table. Ns an event, in all nodes.
+
+| Stage | Before | After | Floor | The floor is |
+|---|---|---|---|---|
+| Writing to sources | 803; 794 | 526; 536; 554 | 300 | One write a second for each, at the 15 µs that one costs here |
+| Reading from sources | 279; 232 | 210; 188; 177 | 100 | Two reads a second for each |
+| Lanes' and feeds' ticks and messages | 313; 269 | 213; 207; 179 | 30 | One checksum and one copy of each entry and batch |
+| Links between nodes | 312; 281 | 270; 271; 253 | 60 | 190 bytes at 0.31 ns |
+| Disk | 178; 181 | 124; 111; 116 | 50 | One sync a tick for each copy |
+| Checking events | 112; 94 | 111; 97; 90 | 60 | |
+| Verdict log, HTTP and control | 168; 150 | 149; 144; 147 | | These are costs a second, not an event |
+| Collector | 108; 75 | 96; 101; 82 | | |
+| **All of these** | **2,273; 2,076** | **1,699; 1,655; 1,598** | 600 | |
+| Routing | 456; 422 | 463; 463; 414 | | |
+| Compiler, still | 357; 329 | 384; 340; 352 | | |
+| The whole node, without the sieve, CPU-s per million | 8.67; 8.12 | 8.04; 7.65; 7.32 | | |
+| Alert p99, ms | 858; 827 | 823; 827; 823 | | |
+
+So a quarter went, and the floor is still far. The changes were timed together, and what each gains is read from the stage that it touches.
+
+| Change | Stage | Gain |
+|---|---|---|
+| A lane puts an acknowledgement before the time, and a source that gets those asks for none | Writing to sources | 260 ns. A busy source gets two writes a second and not three |
+| Edge-triggered epoll | Reading | About 60 ns |
+| Entries of up to 1.75 MiB, so one a tick | Ticks, disk, and the shards' ordering | Shared with the next three. Ordering fell from 794 and 692 ns to 700, 625 and 554 |
+| Each tick's scan of the sources runs over an array, and asks for a floor only if a source is behind | Ticks | With the entries and messages, 90 ns. The scan had been 44 |
+| Frequent messages without names, and their arrays not copied | Links, ticks | Links fell by 30 ns |
+| [Direct writes](direct-writes.md) | Disk | 60 ns |
+| Varints read a word at a time | Checking, routing | None that could be seen |
+| Large frames leave in pieces of 256 KiB | Links | Not timed. Netty pools no buffer over 1 MiB |
+
+## Acknowledgements that nobody asks for
+
+A write costs the node three to four times what a read does, since on loopback it includes the delivery and waking the emitter. An acknowledgement every 2 s would
+have saved half as much, and a paused node would have been noticed a second later. Now the lane remembers what it would have said to the last frame, and says it with the
+next `Time` if that frame's entry has been committed. A deposed primary commits nothing, so its sources go back to asking, and suspect it no later than in the worst case before.
+Released emitters take such an acknowledgement like any other, and go on asking.
+
+## Messages
+
+Each has an ID in one table, so a class can be renamed. Sixteen frequent or large ones travel by position, through one reflective codec. We did not write codecs by hand: a
+message would then be written three times, for a cost that is by the message and not by the event. The rest stay in CBOR, where a component can be added without a new ID.
+
+**My wrong guess** was that CBOR was most of the links' cost. It was a tenth. What is left is the kernel's copies and wake-ups, and three copies of our own.
+
+## Being behind made more work
+
+With 40,000 sources and too few cores, the lanes' threads took 0.7 to 0.8 of a core in each node while they accepted nothing. There were two causes.
+
+- A source that was out of credit still asked for the time before each frame, though it could send no record. It no longer does.
+- A question for the time that waits for a busy thread makes a loose reading. The emitter then asks again every 10 ms, and its events' bounds widen, so more of them race.
+  The lane now dates the question by the kernel's stamp on its packet. `TCP_INFO` would have needed no native call of our own, but it counts in the kernel's
+  ticks, which a virtual machine can hold up, and an age that is too great makes a false bound. The stamp is by the wall clock, so `WallClockAges` distrusts it once that has moved.
+
+With both, the lanes took 0.3 of a core in such a stretch, in one run each with three cores a node and not two. On a calm pair of nodes the median bound fell from 2.7 ms to 1.4, and the greatest from 6.2 to 3.2.
+
+**A failure:** the first edge-triggered build hung with a slow reader. Netty's `EpollIoOps.with` returns its receiver if the two share any bit, and both had the edge's.
+
+## Not done
+
+| | |
+|---|---|
+| Frames that need no reading first | The largest item left: about 320 ns, or 470 with an acknowledgement every 2 s. The frame would state by when it must arrive for its bounds to hold, and the lane would check that against the kernel's stamp. But a record's bounds are final once sealed, so one that is refused, or sent again after a failover or by an adopter, needs a correction that survives in the spool. A mistake there is a false alert, so it needs the simulator's faults first |
+| A frame every 600 ms | On paper, 120 ns for 0.1 s of p99, of which the target leaves 0.18 |
+| A cold start | At 1M events/s, alerts were up to 1.3 to 3.6 s late in the first 10 s, before and after alike. More compiler threads and the parallel collector were not tried |
+| `RecentTags` | In the load, which takes a tag after every event, `remember` is 124 ns an event and `find` 86, of 5,000. They touch three cold lines and one. Nothing was changed |
+| Fewer packets between many machines | By arithmetic, a lane's 12,000 packets a second on 64 machines were its 7 to 17 MB at an MTU of 1,500, so only fewer bytes would help |
