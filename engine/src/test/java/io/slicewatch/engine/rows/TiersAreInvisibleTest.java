@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import org.junit.jupiter.api.Test;
 import static io.slicewatch.engine.rows.StorageIsInvisibleTest.assertSame;
 import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -130,7 +130,9 @@ class TiersAreInvisibleTest {
         old.emit(21 + 2 * key, "b", "k", "k" + key);
       }
       old.advance(100);
-      assertThat(restored.restore(old.snapshot()).instances()).hasSize(20).isEqualTo(old.instances());
+      assertThat(restored.restore(old.snapshot()).instances())
+          .hasSize(20)
+          .isEqualTo(old.instances());
       assertThat(Objects.requireNonNull(restored.engine.rings()).reader().count()).isPositive();
     }
   }
