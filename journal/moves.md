@@ -79,6 +79,15 @@ events are taken in order, still in the sieve.
 The first version of `BusyTotalsTest` passed and proved little: 200 seeds added up only 46 keys, because its audits kept the keys
 in the engine. With fewer audits and mostly linear rules, 250 seeds add up 371.
 
+Two planted faults show that the tests can fail. Without the check at the corners, 11 of that test's 60 seeds do. Without the
+question about siblings' doubts (below), the twins' digests differ in 3 of the first 15 seeds of `SieveIsInvisibleTest` for own keys.
+
+**Not solved: a total in doubt stays with the engine.** A total that has failed or come close returns to the rings. One that has lost
+an event does not, for as long as the reasoning about gaps keeps a case for it. With one event in 10,000 dropped, 29% of the total's
+events went to the engine, about the hot account's share, and the shards cost 1,166 ns an event against the engine's 1,805. With
+the gaps of `SieveComparison gaps` it was 38%, and 5,254 against 6,124. Verdicts were the same in both. The sieve would have to
+carry a total's doubt along with its sum.
+
 ## Children placed by their own key
 
 A rule per account and hold lay with its account, so each hold cost two rows, in two shards. One row operation cost the product what
@@ -98,4 +107,5 @@ that left the rule to the engine. Now the rings may have one such instance only 
 same hold. The event then needs no question to the engine when it finds the instance. Asking at each event instead was the
 alternative, and would have cost two more look-ups for every capture. In `SieveComparison hold_only` the rule forwards 0.03% of its
 events at 500,000 a second. Undoing a pass had assumed that only an event with both keys ends a wide instance, and now reads the keys
-from the old row.
+from the old row. Reading the restore found one hole, which `SiblingsTest` now shows: a rule that had no host when a snapshot was
+written may have had one hold under two accounts in its rings, so such rows are restored to the engine.
