@@ -131,7 +131,8 @@ public sealed interface Request extends Message {
    * @param backup names the backup's contents, so that a repeat can be told from another backup
    * @param ruleFiles those that are applied next
    */
-  record Succeed(String backup, Settings earlier, Map<String, String> ruleFiles) implements Request {}
+  record Succeed(String backup, Settings earlier, Map<String, String> ruleFiles)
+      implements Request {}
 
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that
