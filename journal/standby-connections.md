@@ -17,8 +17,13 @@ The primary names its backup to 500 connections a second. The backup parks them,
 does not ask the directory for 3.5 s.
 
 **Open files.** 40,000 sources on four nodes would need 20,000 sockets on each, and more after a loss. So a parked connection is the first to be closed when a node needs room, and
-its source tries again after 5 s, then four times as long. Scaled down, with 2,900 sources and 2,000 files a node, about 60% were parked, and nobody was refused after a kill. But the
-worst alert was 7.9 s late, on busy cores, and that is not traced.
+its source tries again after 5 s, then four times as long. Scaled down, with 2,900 sources and 2,000 files a node, about 60% were parked, and no verdict was wrong after a kill. The
+worst alert was 7.9 s and 11.9 s late in two runs. In the second, one node inherited all of the dead one's lanes and turned sources away for 11 s: `Heirs` spreads backups only for lanes of 1,000
+connections, whatever a node's limit is.
+
+**Local ports.** With all on one machine, 40,000 sources then took over 100 s to start, and not 25. The first guess was the limit of open files, but stack samples showed senders in `bind`.
+Standbys take each node past the 14,000 ports that `connect` finds quickly, and the remedy for that, binding first, uses a port up for every node. A process with over 500 sockets now binds those to
+a loopback node to one of 250 loopback addresses. On four crowded cores the load then began after about 60 s, where it had not after 100. One host that loads remote nodes with so many sources would still run short.
 
 ## What else was in the way
 

@@ -163,7 +163,8 @@ final class TcpConnection implements Platform.Connection {
 
   private boolean startConnecting(SocketChannel channel, InetSocketAddress address)
       throws IOException {
-    if (loop.ports.takeBind(address) && tryToBind(channel)) {
+    InetSocketAddress local = loop.ports.takeBind(address, loop.selector.keys().size());
+    if (local != null && tryToBind(channel, local)) {
       return channel.connect(address);
     }
     long startNs = System.nanoTime();
@@ -172,9 +173,10 @@ final class TcpConnection implements Platform.Connection {
     return connected;
   }
 
-  private static boolean tryToBind(SocketChannel channel) throws IOException {
+  private static boolean tryToBind(SocketChannel channel, InetSocketAddress local)
+      throws IOException {
     try {
-      channel.bind(null);
+      channel.bind(local);
       return true;
     } catch (BindException noneIsFree) {
       return false;

@@ -3,6 +3,7 @@ package io.slicewatch.emitter.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LocalPortsTest {
@@ -36,9 +37,20 @@ class LocalPortsTest {
     }
   }
 
+  @Test
+  void manySocketsToThisMachineAreSpreadOverLoopbackAddresses() {
+    InetSocketAddress local = new InetSocketAddress("127.0.0.1", 7400);
+
+    assertThat(ports.takeBind(local, 10)).isNull();
+    assertThat(ports.takeBind(new InetSocketAddress("192.0.2.1", 7400), 4_000)).isNull();
+    assertThat(Stream.generate(() -> ports.takeBind(local, 4_000)).limit(1_000).distinct())
+        .hasSizeGreaterThan(100)
+        .allMatch(address -> address.getAddress().isLoopbackAddress());
+  }
+
   /** Returns 1 if the socket had to search for its port. */
   private int open(InetSocketAddress node, long searchNs) {
-    if (ports.takeBind(node)) {
+    if (ports.takeBind(node, 20_000) != null) {
       return 0;
     }
     ports.searched(node, searchNs);
