@@ -1,7 +1,7 @@
 # The sieve
 
 The sieve is off by default. `-Dslicewatch.sieve=true` in `SLICEWATCH_JAVA_OPTS` turns it on, for any node at any start, and for `check`. [The engine](../docs/engine.md#the-sieve) says what it does.
-It is off because it has not been through the fault check on real processes, and because [what is left](#what-is-left) includes two targets that it makes worse.
+It is off because it has not been through the fault check on real processes, and because [what is left](#what-is-left) includes costs that it adds.
 
 ## The problem
 
@@ -76,11 +76,13 @@ in windows of seconds: being behind made more work. Now each deadline is compare
 
 `SieveIsInvisibleTest` runs random rules, races, drops, gaps, late events and edits with a sieve and without, while rules lag and shards restart and split. It compares verdicts as JSON, and digests at equal cuts.
 It found [N855](bugs/N855-expired-mark-makes-a-mark.md), in the engine. `JAVA_OPTS=-Dslicewatch.sieve=true simulator/run` puts it under the simulator's faults.
+One run of `bench` on three real nodes, at 40,000 events/s, killed a node and restarted it with the sieve off, so that twins differed. Every verdict was right, and no node logged a digest mismatch.
 
 ## What is left
 
 - **A busy total in doubt.** An event within its bound of a gap's start opens a case, and a total that never ends keeps it. Each later step then costs 15 µs in `gaps`, with a sieve or without. That was 72% of the time in `gaps` above,
   and half of the shards' time under `bench --profile churn`. A total that is lost already could be left to the presumption, as one that has missed a known drop is. That changes which failures are suspects, so it needs the brute-force oracle.
+- **Turns are not bounded by 20 ms.** A pass takes its whole window. The longest took 30 to 200 ms on shared cores, and seconds under overload. A close hands its children to the engine, so it costs more the more there are.
 - **Wide bounds are read three times**, as look-ahead, as due and as look-back, since a pass covers 100 ms and looks 100 ms either way. Passing less often would trade that for latency.
 - **Held batches are five times their size** once decoded, so a stalled rule spills sooner.
 - **The twin repeats the hashing,** and so does the account's shard. A lane could send the hashes, for 8 bytes a key.
