@@ -89,6 +89,15 @@ The two nodes again, with the sieve, for 18 to 25 s of overload. Each row is one
 | Also leaving out slow readings of questions that were behind the source's own frames | 62 s | The same | 400 ms |
 | Leaving out every slow reading of a busy source | 38 s | The same | 75 ms |
 
+Four nodes of three cores with the sieve, offered 2.6M events/s from cold by 40,000 sources, on an idle machine. Each is one run that was cut off, so its verdicts were not checked.
+
+| | Accepted in each of the first six 10 s, in thousands a second | The most cores in one node's shards, in the first 40 s |
+|---|---|---|
+| Before | 855, 0, 111, 102, 339, 1,342 | 1.0 on every node, which is the lock |
+| After | 964, 1,056, 303, 308, 574, 1,311 | 1.8 |
+
+**So the stall is gone, but being behind still makes more work.** The stretch with wide bounds goes at a quarter of the later rate, and some cores stay idle. Since then the sieve also takes events with wide bounds, which was not measured here.
+
 | More wrong guesses | What was seen |
 |---|---|
 | Rules that have parted do not meet again | Turns and cohorts were counted, with 18, 4,000 and 40,000 sources. They were equal, but for storms. A second window for trailing rules was built, and taken out |

@@ -1,0 +1,49 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Suspends and resumes a rule on real nodes. */
+class SuspensionCommandsTest {
+  private static final String RULE = "capture_within_hold";
+
+  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
+  private final String endpoint = scratch.cluster().endpoints().getFirst();
+  private final Described node = new Described(endpoint);
+
+  SuspensionCommandsTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    scratch.close();
+  }
+
+  @Test
+  void aSuspendedRuleIsShownUntilItIsResumed() {
+    run("rules", "apply", "../examples/tallyfin.rules");
+    assertThat(node.post("/v1/rules/suspend", "{\"rules\":[\"nothing\"]}").body())
+        .contains("no rule named nothing");
+
+    assertThat(run("rules", "suspend", RULE)).contains("suspended: " + RULE);
+
+    assertThat(run("status")).contains("an operator asked", "slicewatch rules resume " + RULE);
+    assertThat(node.get("/v1/status").json().findValues("suspended")).hasSize(1);
+    assertThat(node.get("/metrics").body()).contains("rule_suspended{rule=\"" + RULE + "\"} 1");
+    eventually(() -> run("alerts", "--json"), alerts -> alerts.contains("was suspended at"));
+
+    assertThat(run("rules", "resume", RULE)).contains("running: " + RULE);
+
+    assertThat(run("status")).doesNotContain("suspended");
+  }
+
+  private String run(String... words) {
+    return Processes.slicewatch(
+            Stream.concat(Stream.of(words), Stream.of("--cluster", endpoint)).toArray(String[]::new))
+        .outIfOk();
+  }
+}
