@@ -43,7 +43,8 @@ class SuspensionCommandsTest {
 
   private String run(String... words) {
     return Processes.slicewatch(
-            Stream.concat(Stream.of(words), Stream.of("--cluster", endpoint)).toArray(String[]::new))
+            Stream.concat(Stream.of(words), Stream.of("--cluster", endpoint))
+                .toArray(String[]::new))
         .outIfOk();
   }
 }
