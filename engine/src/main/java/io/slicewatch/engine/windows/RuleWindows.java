@@ -228,7 +228,7 @@ final class RuleWindows {
             ? new StepRanges(plan, step).laterRacers()
             : owner.steps.subList(owner.reached, owner.steps.size()).stream()
                 .takeWhile(later -> later.timeNs - owner.worstErrorNs < latestNs)
-                .filter(later -> later.earliestNs < latestNs);
+                .filter(later -> !later.isOutOfPlace && later.earliestNs < latestNs);
     return racers.anyMatch(later -> plan.readsWindow(later.route.trigger()));
   }
 

@@ -127,7 +127,7 @@ final class StepRanges {
   Stream<WindowStep> laterRacers() {
     return owner.steps.subList(step.place + 1, owner.steps.size()).stream()
         .takeWhile(later -> later.timeNs - owner.worstErrorNs < step.latestNs)
-        .filter(later -> !step.precedes(later));
+        .filter(later -> !later.isOutOfPlace && !step.precedes(later));
   }
 
   private WindowRange range(int window, boolean weighsEach) {
