@@ -11,7 +11,7 @@ Go had only HTTP. A synchronous post took 12 ms, and two senders that batched ga
 The files won. Handing the write to a goroutine would make `Emit` cheaper, but an event whose `Emit` had returned could then be lost with no gap.
 
 - Fields are values with a kind, as in `log/slog`, and not a map, so that `Emit` does not allocate.
-- `encoding/json` replaces invalid UTF-8, which would make two keys one. Such a value is written as `null`, and is a gap.
+- `encoding/json` replaces invalid UTF-8, which would make two keys one. Such a value is written as `[null]`, and is a gap.
 - Package `time` hides the monotonic clock's origin, so the moment takes a real system call. Package `net` brings in cgo by default, so the socket is made with `syscall`.
 - Python looks at every event whether its spool was deleted. Go looks each 100 ms: the deleted source is silent, so its gap covers those events.
 

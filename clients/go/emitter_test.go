@@ -54,7 +54,7 @@ func TestValuesAreJSON(t *testing.T) {
 	var got map[string]any
 	line := strings.SplitN(linesOf(t, emitter, "0.log")[0], " ", 3)[2]
 	expect(t, json.Unmarshal([]byte(line), &got), nil)
-	expect(t, fmt.Sprint(got), "map[@event:hold bytes:<nil> key:a\"\\\n\x00口 n:-7 ok:true trace:abc]")
+	expect(t, fmt.Sprint(got), "map[@event:hold bytes:[<nil>] key:a\"\\\n\x00口 n:-7 ok:true trace:abc]")
 }
 
 func TestALargeEventIsLostWithItsKeys(t *testing.T) {

@@ -99,10 +99,11 @@ func appendValue(out []byte, field Field) []byte {
 	}
 }
 
-// appendString gives null for invalid UTF-8. Package json would mend it, and so join two keys.
+// appendString gives what no field can be for invalid UTF-8. Package json would mend it, and so
+// join two keys, and a plain null would pass for an absent optional field.
 func appendString(out []byte, text string) []byte {
 	if !utf8.ValidString(text) {
-		return append(out, "null"...)
+		return append(out, "[null]"...)
 	}
 	const digits = "0123456789abcdef"
 	out = append(out, '"')

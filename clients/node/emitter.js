@@ -28,15 +28,24 @@ process.prependListener('exit', () => {
   openEmitters.forEach((emitter) => emitter._settleAtExit());
 });
 
-/** A whole number that has lost digits is left out, and so a gap, rather than taken for another. */
+/** What no field can be. A plain null would pass for an absent optional one. */
+const WRONG = [null];
+
+/** A whole number that has lost digits is wrong, and so a gap, rather than taken for another. */
 function asJson(value) {
   if (typeof value === 'bigint') {
     return value.toString();
   }
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? null : value;
+  return Number.isInteger(value) && !Number.isSafeInteger(value) ? WRONG : value;
 }
 
-function orNull(value) {
+/** Finds, at any depth, what JSON would turn into null or refuse. */
+function replacer(name, value) {
+  const isLost = value === null ? this[name] !== null : typeof value === 'number' && !Number.isFinite(value);
+  return isLost ? WRONG : asJson(value);
+}
+
+function plainOrNull(value) {
   try {
     return JSON.stringify(value) ?? 'null';
   } catch {
@@ -44,12 +53,20 @@ function orNull(value) {
   }
 }
 
-const join = (texts) => `{${texts.map(([name, text]) => `${orNull(name)}:${text}`).join(',')}}`;
+function orWrong(value) {
+  try {
+    return JSON.stringify(value, replacer) ?? '[null]';
+  } catch {
+    return '[null]';
+  }
+}
+
+const join = (texts) => `{${texts.map(([name, text]) => `${orWrong(name)}:${text}`).join(',')}}`;
 
 /** Gives an event as JSON, and whether that is whole. If not, it has what may be keys. */
 function describe(event, fields, trace) {
   const members = { '@event': event ?? null, trace };
-  const typeAlone = () => ({ body: join([['@event', orNull(event)]]), isWhole: false });
+  const typeAlone = () => ({ body: join([['@event', orWrong(event)]]), isWhole: false });
   try {
     for (const name of Object.keys(fields)) {
       members[name] = asJson(fields[name]);
@@ -60,10 +77,10 @@ function describe(event, fields, trace) {
   const texts = () =>
     Object.entries(members)
       .filter(([, value]) => value !== undefined)
-      .map(([name, value]) => [name, orNull(value)]);
-  let body = orNull(members);
-  // A null is a wrong field only if the rules declare it.
-  body = body === 'null' ? join(texts()) : body;
+      .map(([name, value]) => [name, orWrong(value)]);
+  let body = plainOrNull(members);
+  // A wrong field matters only if the rules declare it.
+  body = body.includes('null') ? join(texts()) : body;
   if (body.length <= MAX_EVENT_CHARS) {
     return { body, isWhole: true };
   }

@@ -43,18 +43,22 @@ _importing_pid = os.getpid()
 _fork_locks: dict[int, threading.RLock] = {}
 
 
-def _as_json(value: object) -> str | None:
-    return str(value) if isinstance(value, (Decimal, UUID)) else None
+def _as_json(value: object) -> object:
+    return str(value) if isinstance(value, (Decimal, UUID)) else [None]
 
 
 _encode = json.JSONEncoder(separators=(",", ":"), default=_as_json, allow_nan=False).encode
 
 
-def _or_null(value: object) -> str:
+def _or_wrong(value: object, depth: int = 4) -> str:
+    """Gives JSON, or what no field can be. A plain null would pass for an absent optional one."""
     try:
         return _encode(value)
     except Exception:
-        return "null"
+        if isinstance(value, dict) and depth > 0:
+            members = list(dict.items(value))
+            return _join({name: _or_wrong(each, depth - 1) for name, each in members})
+        return "[null]"
 
 
 def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> tuple[bytes, bool]:
@@ -63,18 +67,18 @@ def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> tu
     try:
         members = {**dict(fields), **members}
     except Exception:
-        return b'{"@event":%b}' % _or_null(event).encode(), False
+        return b'{"@event":%b}' % _or_wrong(event).encode(), False
     if trace:
         # A field of that name goes first.
         members.setdefault("trace", trace)
     try:
         body = _encode(members)
     except Exception:
-        # A null is a wrong field only if the rules declare it.
-        body = _join({name: _or_null(value) for name, value in members.items()})
+        # A wrong field matters only if the rules declare it.
+        body = _join({name: _or_wrong(value) for name, value in members.items()})
     if len(body) <= _MAX_EVENT_BYTES:
         return body.encode(), True
-    texts = {name: _or_null(value) for name, value in members.items()}
+    texts = {name: _or_wrong(value) for name, value in members.items()}
     body = _join({name: text for name, text in texts.items() if len(text) <= 6 * _MAX_KEY_CHARS})
     if len(body) > _MAX_EVENT_BYTES:
         body = _join({"@event": texts["@event"]})

@@ -24,7 +24,7 @@ const spool = fs
   .find((each) => fs.statSync(path.join(each, '0.log')).size > 0);
 const lines = fs.readFileSync(path.join(spool, '0.log'), 'utf8').trim().split('\n');
 const [nested, large] = lines.map((line) => JSON.parse(line.slice(line.indexOf('{'))));
-assert.deepStrictEqual(nested, { '@event': 'hold', hold: 'nested', more: null });
+assert.deepStrictEqual(nested, { '@event': 'hold', hold: 'nested', more: ['1'] });
 assert.deepStrictEqual(Object.keys(large), ['@event', 'hold', '@after', '@lost']);
 
 while (emitter.emit('hold', { hold: 'filler', note: 'x'.repeat(10000) }));
@@ -35,3 +35,9 @@ fs.rmSync(path.join(folder, 's'), { recursive: true });
 assert(emitter.emit('hold', { hold: 'after the cleaner' }));
 const [successor] = fs.readdirSync(clients);
 assert(fs.readFileSync(path.join(clients, successor, '0.log'), 'utf8').includes('the cleaner'));
+
+// A value that JSON lacks must not pass for an absent optional field.
+const odd = { ratio: NaN, big: 2 ** 60, nested: { when: new Date(NaN) }, absent: null };
+assert(emitter.emit('hold', { hold: 'odd', ...odd }));
+const expected = '"ratio":[null],"big":[null],"nested":{"when":[null]},"absent":null';
+assert(fs.readFileSync(path.join(clients, successor, '0.log'), 'utf8').includes(expected));

@@ -103,9 +103,11 @@ def fork_that_can_make_no_file():
 
 
 def values_that_json_lacks():
-    assert hold("nan", ratio=float("nan"), nested={(1, 2): 3})
+    nested = {(1, 2): 3, "inner": float("inf")}
+    assert hold("nan", ratio=float("nan"), nested=nested, raw=b"x", absent=None)
     (spool,) = clients.iterdir()
-    assert events(spool) == [{"@event": "hold", "hold": "nan", "ratio": None, "nested": None}]
+    wrong = {"ratio": [None], "nested": {"inner": [None]}, "raw": [None]}
+    assert events(spool) == [{"@event": "hold", "hold": "nan", "absent": None, **wrong}]
 
 
 def too_large():

@@ -80,7 +80,9 @@ class RecordsAndWindowsTest {
     String first = entry(200) + entry(-5) + entry(-300);
 
     assertThat(post(0, first).path("next_sequence").asLong()).isEqualTo(3);
-    assertThat(post(0, first + entry(400)).path("next_sequence").asLong()).isEqualTo(4);
+    JsonNode longer = post(0, first + entry(400));
+    assertThat(longer.path("next_sequence").asLong()).isEqualTo(4);
+    assertThat(longer.path("repeated").asLong()).isEqualTo(3);
     assertThat(post(3, entry(400) + entry(1)).path("next_sequence").asLong()).isEqualTo(5);
 
     assertThat(eventually(() -> verdicts(client, "credits"), all -> !all.isEmpty()))

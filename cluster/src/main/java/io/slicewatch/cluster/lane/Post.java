@@ -174,7 +174,12 @@ public record Post(
 
     /** How many records its lines come from. The events of one record have one number. */
     int records() {
-      return (int) IntStream.range(0, lines.size()).filter(this::startsRecord).count();
+      return recordsOf(lines.size());
+    }
+
+    /** How many records its first few lines come from. */
+    int recordsOf(int count) {
+      return (int) IntStream.range(0, count).filter(this::startsRecord).count();
     }
 
     /** How many lines its first few records have. */
@@ -314,6 +319,10 @@ public record Post(
         .anyMatch(timeNs -> timeNs > afterNs && timeNs <= untilNs);
   }
 
+  int records() {
+    return parts.stream().mapToInt(Part::records).sum();
+  }
+
   int size() {
     return parts.stream().mapToInt(part -> part.lines.size()).sum();
   }
@@ -330,7 +339,7 @@ public record Post(
   /**
    * The post is committed.
    *
-   * @param repeated the events that the lane had already
+   * @param repeated the records that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
    * @param tag a causal tag for what follows these events
