@@ -187,7 +187,9 @@ final class Posts {
     Source known = find(first);
     int repeats = repeats(first, known);
     int repeated =
-        repeats > 0 && first.numbering() != Post.Numbering.CLIENT ? post.records() : first.recordsOf(repeats);
+        repeats > 0 && first.numbering() != Post.Numbering.CLIENT
+            ? post.records()
+            : first.recordsOf(repeats);
     boolean doubtful = known != null && repeats > 0 && known.refused > 0;
     if (first.ownTimes() != null) {
       Map<Integer, DropReason> refused = acceptOwnTimes(post, known, nowNs);

@@ -18,7 +18,9 @@ public final class WindowStep {
   /** Whether it was lost or late. */
   final boolean isDropped;
 
-  /** A late one. Earlier steps ignore it, since whether they see it depends on where a stretch ends. */
+  /**
+   * A late one. Earlier steps ignore it, since whether they see it depends on where a stretch ends.
+   */
   final boolean isOutOfPlace;
 
   /** Its place among its owner's steps. */
@@ -53,7 +55,7 @@ public final class WindowStep {
     this.latestNs = block.latestNs(event) - movedNs;
     this.isDropped = block.flags(event) != 0;
     this.isOutOfPlace = block.isOutOfPlace(event);
-this.place = owner.steps.size();
+    this.place = owner.steps.size();
     this.ends = new long[owner.logs.length];
     this.source = block.source(event);
     this.sequence = block.sequence(event);
