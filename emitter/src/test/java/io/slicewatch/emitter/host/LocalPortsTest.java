@@ -2,6 +2,7 @@ package io.slicewatch.emitter.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class LocalPortsTest {
 
   @Test
   void manySocketsToThisMachineAreSpreadOverLoopbackAddresses() {
-    InetSocketAddress local = new InetSocketAddress("127.0.0.1", 7400);
+    InetSocketAddress local = new InetSocketAddress(InetAddress.getLoopbackAddress(), 7400);
 
     assertThat(ports.takeBind(local, 10)).isNull();
     assertThat(ports.takeBind(new InetSocketAddress("192.0.2.1", 7400), 4_000)).isNull();
