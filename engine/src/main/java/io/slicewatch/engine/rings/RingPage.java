@@ -69,8 +69,8 @@ final class RingPage {
   /** What {@link RingPages#clock} was when the last row was added. */
   long filledAt;
 
-  /** How many pages there had been when this one was made, or one of its rows last changed. */
-  long usedAt;
+  /** What {@link RingPages#nowNs} was when the page was made, or one of its rows last changed. */
+  long usedAtNs;
 
   boolean isDropped;
 
@@ -81,12 +81,12 @@ final class RingPage {
   @Nullable RingPage next;
   private @Nullable Claim claims;
 
-  RingPage(RowRing ring, int id, long serial, int bytes) {
+  RingPage(RowRing ring, int id, long nowNs, int bytes) {
     int filterBytes = FILTER_BYTES_PER_PARENT * ring.parentMasks.length;
     this.ring = ring;
     this.id = id;
     this.rowBytes = ring.rowBytes;
-    this.usedAt = serial;
+    this.usedAtNs = nowNs;
     this.bytes = bytes;
     // Comparing a key may read a word past it.
     this.capacity = (bytes - 2 * Long.BYTES) / (ring.rowBytes + filterBytes);

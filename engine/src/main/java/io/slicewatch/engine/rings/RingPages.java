@@ -24,6 +24,9 @@ final class RingPages {
   /** Advances whenever someone wants to know later which pages have had rows added since. */
   long clock;
 
+  /** The latest cut of any rule that is running. */
+  long nowNs;
+
   private final Slabs slabs;
   private final BitSet used = new BitSet();
   private final int[] pagesByGrade = new int[1 << ErrorGrade.BITS];
@@ -73,7 +76,8 @@ final class RingPages {
     }
     long wanted = Math.max(ring.bytes / RING_SHARE, 2L * LEAST_ROWS * ring.rowBytes);
     int bytes = Math.clamp(Long.highestOneBit(wanted), Slabs.BLOCK_BYTES, Slabs.MOST_RUN_BYTES);
-    RingPage page = new RingPage(ring, id, serials++, bytes);
+    RingPage page = new RingPage(ring, id, nowNs, bytes);
+    serials++;
     used.set(id);
     byId[id] = page;
     count++;

@@ -231,7 +231,7 @@ public final class RingStore {
 
   void end(RingPage page, int number, long hashes) {
     page.end(number, hashes);
-    page.usedAt = pages.serials();
+    page.usedAtNs = pages.nowNs;
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -243,7 +243,7 @@ public final class RingStore {
   }
 
   void overwrite(RingPage page, long row, long[] words, long hashes) {
-    page.usedAt = pages.serials();
+    page.usedAtNs = pages.nowNs;
     page.removeTerms(row, hashes);
     pages.write(page, row, words);
     page.addTerms(row, words, hashes);
@@ -544,6 +544,7 @@ public final class RingStore {
    */
   public void advanced(int rule, long cutNs, long matches) {
     cuts.raise(rule, RingCuts.following(engine, rule, cutNs));
+    pages.nowNs = cuts.of(rule) == RingCuts.STOPPED ? pages.nowNs : Math.max(pages.nowNs, cutNs);
     if (rule >= matchesByRule.length) {
       matchesByRule = Arrays.copyOf(matchesByRule, 2 * rule + 1);
     }

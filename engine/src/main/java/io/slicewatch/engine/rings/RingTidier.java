@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import java.util.concurrent.TimeUnit;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.ArrayDeque;
@@ -25,8 +26,10 @@ final class RingTidier {
   private static final int LEAST_VISITS = 16;
   private static final int VISITS_PER_NEW_PAGE = 8;
 
-  /** A page that is still losing rows is left alone until it has only this part of them. */
+  /** A page that is still losing rows keeps its room, if there is room, until it has this part of them. */
   private static final int NEARLY_EMPTY = 16;
+
+  private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final RingStore store;
   private final Deque<RingPage> emptied = new ArrayDeque<>();
@@ -87,7 +90,7 @@ final class RingTidier {
       visit(page);
     }
     rowsLeft = LEAST_ROWS + 2 * HAND_OVER_COST * added;
-    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null; ) {
+    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null && mayEvict(page); ) {
       evict(page);
     }
     for (RingPage page; (page = emptied.poll()) != null; ) {
@@ -122,7 +125,7 @@ final class RingTidier {
       drop(page);
     } else if (after != null
         && !page.isClaimed()
-        && page.rows <= page.capacity / (isIdle ? 2 : NEARLY_EMPTY)
+        && page.rows <= page.capacity / (isIdle || isMemoryFull() ? 2 : NEARLY_EMPTY)
         && ((before != null && !before.isFull()) || after.rows <= after.capacity / 2)) {
       pour(page);
     } else if (store.pages.settle(page)) {
@@ -169,6 +172,14 @@ final class RingTidier {
     store.pages.drop(page);
   }
 
+  /**
+   * A row that several rules share takes several rows of the engine, and each then costs reads. So
+   * like the engine's own, a page that is in use goes only once memory is tight.
+   */
+  private boolean mayEvict(RingPage page) {
+    return page.usedAtNs <= store.pages.nowNs - IDLE_NS || !store.hasRoom();
+  }
+
   private boolean isMemoryFull() {
     return store.engine.spillSpace().budget().isFull() || store.pages.isCrowded();
   }
@@ -181,7 +192,7 @@ final class RingTidier {
     RingPage idlest = null;
     for (RowRing ring : store.rings) {
       RingPage page = ring.first;
-      if (page != null && (idlest == null || page.usedAt < idlest.usedAt) && !isInterrupted(ring)) {
+      if (page != null && (idlest == null || page.usedAtNs < idlest.usedAtNs) && !isInterrupted(ring)) {
         idlest = page;
       }
     }

@@ -220,7 +220,7 @@ final class SieveIsInvisibleTest {
                   1 << random.nextInt(12),
                   engine -> {
                     long change =
-                        budget.isFull() ? -1 << 30 : random.nextInt(16) == 0 ? 1 << 30 : 0;
+                        budget.isFull() ? -2L << 30 : random.nextInt(16) == 0 ? 2L << 30 : 0;
                     budget.add(change, change);
                     shuffle(engine, random);
                   })

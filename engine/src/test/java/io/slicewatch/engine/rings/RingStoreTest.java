@@ -220,6 +220,24 @@ class RingStoreTest {
   }
 
   @Test
+  void rowsThatAreInUseStayUntilMemoryIsTight() {
+    MemoryBudget budget = new MemoryBudget(MIB);
+    try (HoldRings holds = new HoldRings(OTHERS, true)) {
+      holds.engine.limitMemory(budget, HeapColdStore::new);
+      holds.advance(1);
+      holds.step("hold", 0, 0);
+      budget.add(MIB, MIB);
+      holds.advance(SECOND);
+      assertThat(holds.rings().reader().count()).isEqualTo(2);
+
+      budget.add(100 * MIB, 100 * MIB);
+      holds.advance(1);
+      assertThat(holds.rings().reader().count()).isZero();
+      assertThat(holds.engine.rows()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void idleRowsThatDoNotFitGoToDiskAndNoneIsLost() {
     String endless =
         SETTLED.replace("30s", "300d") + OTHERS.substring(OTHERS.indexOf("rule total"));
