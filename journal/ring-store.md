@@ -78,12 +78,17 @@ checksums included. Under `stragglers` they cost 26 where the engine's cost 66. 
 
 Rings never go to disk. When the node's memory is full, a page's rows become the engine's, and the pages that those fill are spilled at once.
 
+These are single runs of `bench --profile pile-up` at 120,000 events/s, on two nodes that share three cores and have 128 MiB each for rows. The open holds and the totals alone nearly fill that.
+
 | Version | Result |
 |---|---|
-| The oldest page goes, and the engine spills any page | A node with 128 MiB for rows fell 80 s behind at 120,000 events/s. The oldest pages were the accounts' totals, which every event then read from disk |
-| The page that has been idle longest, and only the pages that it filled | `pile-up,no-total` at 80,000 events/s on two such nodes: 5.6 million instances at 28.5 resident bytes, through splits, with p99 0.64 s and every verdict right |
+| No sieve | 8 to 16 s behind for most of a minute, on 2.8 cores |
+| The oldest page goes, and the engine spills any page | 80 s behind after 100 s. Half of the time went on reading rows back |
+| The page that has been idle longest goes, and only the engine's pages that it filled are spilled | No better: 75 s behind after 90 s. The guess had been that the totals were leaving first. Without the total, at 80,000 events/s, it did keep up |
+| Also, a page that is in use stays until memory is tight, and pages are poured at half full once memory is full | **0.65 s behind, on 1.3 cores.** p99 0.82 s, 6 million instances at 28 resident bytes, and every verdict right. Kept |
 
-The second run had no total, so it does not show that the first would now keep up. `RingStoreTest` shows that busy totals stay. Asking whether a new key is on disk was then 15% of the shards' time, and its misses now overlap.
+The likely cause of the collapse: an open hold is 67 bytes in a ring and three rows of about 230 in the engine, and its capture then reads each from disk. So giving up pages that were in use made memory shorter.
+The last two changes were not tried apart. Asking whether a new key is on disk took 15% of the shards' time until its cache misses were made to overlap.
 
 ## Under stragglers
 

@@ -135,11 +135,6 @@ public final class RingStore {
     return RowKey.hash(program, keys, at, mask, ownMask) ^ family.salt;
   }
 
-  /** Returns false if no row has a hash. It reads only the index, and is seldom wrongly true. */
-  public boolean mayHave(long hash) {
-    return index.find(indexHash(hash)) != 0;
-  }
-
   /** Returns the place of a family's row for some keys. Its instances may have expired. */
   public long find(long hash, RuleFamily family, byte[] key, int at, int length) {
     int sought = indexHash(hash);
