@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rings;
 
-import java.util.concurrent.TimeUnit;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,10 @@ final class RingTidier {
   private static final int LEAST_VISITS = 16;
   private static final int VISITS_PER_NEW_PAGE = 8;
 
-  /** A page that is still losing rows keeps its room, if there is room, until it has this part of them. */
+  /**
+   * A page that is still losing rows keeps its room, if there is room, until it has this part of
+   * them.
+   */
   private static final int NEARLY_EMPTY = 16;
 
   private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(3);
@@ -90,7 +93,8 @@ final class RingTidier {
       visit(page);
     }
     rowsLeft = LEAST_ROWS + 2 * HAND_OVER_COST * added;
-    for (RingPage page; rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null && mayEvict(page); ) {
+    for (RingPage page;
+        rowsLeft > 0 && isMemoryFull() && (page = idlestPage()) != null && mayEvict(page); ) {
       evict(page);
     }
     for (RingPage page; (page = emptied.poll()) != null; ) {
@@ -192,7 +196,9 @@ final class RingTidier {
     RingPage idlest = null;
     for (RowRing ring : store.rings) {
       RingPage page = ring.first;
-      if (page != null && (idlest == null || page.usedAtNs < idlest.usedAtNs) && !isInterrupted(ring)) {
+      if (page != null
+          && (idlest == null || page.usedAtNs < idlest.usedAtNs)
+          && !isInterrupted(ring)) {
         idlest = page;
       }
     }
