@@ -10,4 +10,4 @@ oracle allows such a gap only after a guess.
 
 **Not traced.** Whether the election of the time could have done better, or the oracle should allow a gap whenever the error is over 1 s.
 
-**Test.** That seed, in `seeds.csv`.
+**Test.** None fails now. Later changes gave that seed another history, in which it passes with nothing excused, but the cause was not fixed.
