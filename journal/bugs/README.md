@@ -89,7 +89,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [H4](H4-refused-client-stops-alerts.md) | fixed | one client whose posts were refused stopped all alerts of its types |
 | [H5](H5-partition-stands-still.md) | fixed | a Kafka partition that stood still never became a gap |
 | [H6](H6-edits-names-and-releases.md) | fixed | edits of rules, many source names, and a release exhausted the heap |
-| [H7](H7-races-without-a-bound-on-work.md) | partly fixed | races had no bound on their work |
+| [H7](H7-races-without-a-bound-on-work.md) | fixed | races had no bound on their work |
 | [H8](H8-machines-and-addresses.md) | fixed | a drain to one machine, a reboot and two new addresses each stopped a cluster |
 | [H9](H9-full-node.md) | fixed | sources that a full node turned away were blamed as silent, and stayed out |
 | [H10](H10-three-times-capacity.md) | partly fixed | at three times capacity nothing is checked for long stretches, and recovery takes over a minute |
@@ -372,3 +372,9 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N810](N810-an-excused-seed-skips-its-checks.md) | fixed | a seed that was excused from one invariant was checked for no later one |
 | [N811](N811-violation-and-suspect-at-a-gaps-end.md) | open | a step at the very end of a `clock` gap is both a violation and a suspect |
 | [N825](N825-replaced-text-drops-held-back.md) | fixed | after a long outage, a replaced text stopped and dropped the violations that it held back |
+| [N790](N790-a-slow-reading-of-the-uptime.md) | fixed | a slow reading of the uptime made a restart a needless gap |
+| [N791](N791-a-stop-during-a-reading.md) | fixed | a short stop during a reading of the clock gave false violations |
+| [N835](N835-time-set-with-a-wide-error.md) | open | after an outage the cluster's time had an error of 5 s, and a healthy source got a `clock` gap |
+| [N855](N855-expired-mark-makes-a-mark.md) | fixed | an expired mark made a new one in some twins only |
+| [N856](N856-drop-that-must-overflow.md) | open | a dropped event that would have started an instance only by overflowing does not name its key |
+| [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | open | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
