@@ -89,6 +89,8 @@ The two nodes again, with the sieve, for 18 to 25 s of overload. Each row is one
 | Also leaving out slow readings of questions that were behind the source's own frames | 62 s | The same | 400 ms |
 | Leaving out every slow reading of a busy source | 38 s | The same | 75 ms |
 
+With no sieve, the last of those checked 225,000 events/s during the overload, and 189,000 in its worst 10 s. But its lag reached 49 s, as the mass loss that followed was judged, and had not gone when the run ended.
+
 Four nodes of three cores with the sieve, offered 2.6M events/s from cold by 40,000 sources, on an idle machine. Each is one run that was cut off, so its verdicts were not checked.
 
 | | Accepted in each of the first six 10 s, in thousands a second | The most cores in one node's shards, in the first 40 s |

@@ -38,6 +38,9 @@ One thread ran the router, inbox and engine on 8 s of traffic at 20,000 events/s
 
 The failures that were planted under ticks are on quiet markets. One on a busy market would be a suspect.
 
+Then on three real nodes that shared four cores with the load, beside a cheap rule, with one run of 40 s each. With 50 ms, both rules' p99 was under 0.72 s for ticks that test or renew, the quota, the Tallyfin rules,
+the stock, heartbeats and locks, at 21 to 45 CPU-s per million. For the latest price it was 1.8 s, and 1.6 s for the cheap rule, and half of its planted failures were suspects. Calls and tenants, with 5 ms, had 0.5 s. No alert was false or missing.
+
 | Change | Gain by itself |
 |---|---|
 | A parent becomes busy within 50 ms of its fifth race, and not at the end of that second | The quota's whole run at 50 ms went from 90 to 28 µs an event. The rest of that is still the first 200 ms |

@@ -34,7 +34,7 @@ An old change is stored only as its difference. So `Linker` keeps a suspended ru
 ## Doubt under a parent
 
 For a second after a parent's drop, its case is kept for events that may race with it. So was that of each child that had ended meanwhile, and every event of the parent stepped them all.
-An ended child now goes if its parent's case would give it the same again. `check` on 5,120 events with 11 such drops took 4.6 CPU-s, and now takes about 2, against 0.7 with no drop.
+An ended child now goes if its parent's case would give it the same again. `check` on 5,120 events with 11 such drops took 4.6 CPU-s, and now takes 1.6, against 0.7 with no drop. On real nodes another rule's p99 was 0.6 s meanwhile.
 
 **A wrong guess.** The first version also demanded that both blame the same drops, and gained nothing: a child blames only those of its own life.
 
