@@ -39,6 +39,10 @@ So a quarter went, and the floor is still far. The changes were timed together, 
 | Varints read a word at a time | Checking, routing | None that could be seen |
 | Large frames leave in pieces of 256 KiB | Links | Not timed. Netty pools no buffer over 1 MiB |
 
+Against the released commit the gain is not to be seen. In three alternating runs of 45 and 15 s, with the sieve on, the logs' threads took 1,356 to 1,505 ns before, and 1,411 and 1,486 now with the same
+shared sender, or 1,599 with a sender for each source. The disk's took 236 to 413, and now 263 to 298. A shared sender seldom asks for the time, so it gains nothing from the largest change. Those threads
+have also taken on a backup's replay and more routing, and the window probably held each log's first scrub. None of that was traced.
+
 ## Acknowledgements that nobody asks for
 
 A write costs the node three to four times what a read does, since on loopback it includes the delivery and waking the emitter. An acknowledgement every 2 s would
