@@ -135,11 +135,6 @@ public final class RingStore {
     return RowKey.hash(program, keys, at, mask, ownMask) ^ family.salt;
   }
 
-  /** Returns false if no row has a hash. It reads only the index, and is seldom wrongly true. */
-  public boolean mayHave(long hash) {
-    return index.find(indexHash(hash)) != 0;
-  }
-
   /** Returns the place of a family's row for some keys. Its instances may have expired. */
   public long find(long hash, RuleFamily family, byte[] key, int at, int length) {
     int sought = indexHash(hash);
@@ -231,7 +226,7 @@ public final class RingStore {
 
   void end(RingPage page, int number, long hashes) {
     page.end(number, hashes);
-    page.usedAt = pages.serials();
+    page.usedAtNs = pages.nowNs;
     if (page.rows == 0) {
       tidier.emptied(page);
     }
@@ -243,7 +238,7 @@ public final class RingStore {
   }
 
   void overwrite(RingPage page, long row, long[] words, long hashes) {
-    page.usedAt = pages.serials();
+    page.usedAtNs = pages.nowNs;
     page.removeTerms(row, hashes);
     pages.write(page, row, words);
     page.addTerms(row, words, hashes);
@@ -544,6 +539,7 @@ public final class RingStore {
    */
   public void advanced(int rule, long cutNs, long matches) {
     cuts.raise(rule, RingCuts.following(engine, rule, cutNs));
+    pages.nowNs = cuts.of(rule) == RingCuts.STOPPED ? pages.nowNs : Math.max(pages.nowNs, cutNs);
     if (rule >= matchesByRule.length) {
       matchesByRule = Arrays.copyOf(matchesByRule, 2 * rule + 1);
     }
