@@ -43,6 +43,18 @@ The first version was hardly faster than the engine, at 1,274 ns against 1,515. 
 cache, were 30% slower. What showed the cause was running the prototype beside it: **one operation on a row cost the same in both**, about 330 ns, and this did 2.3 of them an event where the prototype did one.
 Leaving (account, hold) where it was had looked like 100 ns and one risk fewer.
 
+## In real nodes
+
+Four idle nodes of four cores took 1,000,000 events/s from 20,000 sources, for 15 s after 45 s, so the state was not full. The last release and this code with the sieve on ran alternately, three times each, and every verdict was right.
+The difference includes the other changes since that release, and two of the three runs with the sieve used `shared-sender`.
+
+| CPU-s per million | Release | With the sieve | Ratio of medians |
+|---|---|---|---|
+| The whole server | 6.76 to 7.39 | 5.24 to 5.75 | 0.78 |
+| Shards | 4.13 to 4.50 | 2.56 to 2.84 | 0.60 |
+
+The aim was 0.4 for the whole. What is not in the shards costs 2.8 by itself, which is 0.4 of the release, so no sieve can reach that alone.
+
 ## The roofline
 
 On this machine a miss that overlaps others costs 15 to 25 ns, and one that does not 250 to 340. An event needs one operation on a hold's row (2.8 lines) and 0.3 on an account's, and is read twice, in two shards (1.6 lines).
