@@ -13,6 +13,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Port;
 import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -300,6 +301,23 @@ class PostLeasesTest extends ClusterScenario {
     run(2000);
 
     assertThat(standing()).containsExactly("planted");
+  }
+
+  /** It may be a suspect instead, but whoever is paged for it should not then be told to forget it. */
+  @Test
+  @KnownBug("N951")
+  void aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails() {
+    post(healthy, "hold", "a");
+    run(4900);
+    world.host(troubled).kill();
+    run(2500);
+    post(healthy, "charge", "other");
+    cluster.boot(world.host(troubled));
+    run(45_000);
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.binding().containsValue("a"))
+        .noneMatch(each -> each.withdraws() != null);
   }
 
   private void assertOnlyAPlantedViolationStands() {
