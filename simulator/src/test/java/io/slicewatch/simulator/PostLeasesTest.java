@@ -303,7 +303,9 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(standing()).containsExactly("planted");
   }
 
-  /** It may be a suspect instead, but whoever is paged for it should not then be told to forget it. */
+  /**
+   * It may be a suspect instead, but whoever is paged for it should not then be told to forget it.
+   */
   @Test
   @KnownBug("N951")
   void aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails() {
