@@ -22,6 +22,9 @@ Only the last was built. Whatever decides must follow from the slice alone, sinc
 
 The number of children cannot be part of the limit, since no shard of a split key knows it. So a busy parent with one child gives suspects too.
 
+The limit was first 4 races a second, and the figures below are from then. Five races can be as few as six events, and a race of up to 8 must be tried, so a parent is now busy from its eighth.
+So H7 was traded, not only fixed: under a busy parent, failures that have nothing to do with its races are suspects too.
+
 ## Measured
 
 One thread ran the router, inbox and engine on 8 s of traffic at 20,000 events/s from 16 sources, with no tags and 199 planted failures. The figures are µs an event in the second half, from one run on a busy machine.

@@ -378,3 +378,4 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N855](N855-expired-mark-makes-a-mark.md) | fixed | an expired mark made a new one in some twins only |
 | [N856](N856-drop-that-must-overflow.md) | open | a dropped event that would have started an instance only by overflowing does not name its key |
 | [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | open | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
+| [N951](N951-an-idle-nodes-failure-withdraws.md) | open | the failure or restart of a node that has had no post withdraws true violations |

@@ -28,8 +28,11 @@ import java.util.Objects;
  * So it does not depend on where else an engine pauses.
  */
 final class BusyParents {
-  /** A race is an event that may have come before the parent's previous one, to some effect. */
-  static final int MOST_RACES = 4;
+  /**
+   * A race is an event that may have come before the parent's previous one, to some effect. One
+   * more than this takes over 8 events, and up to 8 must be tried.
+   */
+  static final int MOST_RACES = 7;
 
   private static final long SECOND_NS = 1_000_000_000;
   private static final long TICK_NS = SECOND_NS / 20;

@@ -227,6 +227,7 @@ final class MetricRoutes {
     Samples instances = new Samples();
     Samples steps = new Samples();
     Samples storms = new Samples();
+    Samples suspended = new Samples();
     for (ShardCopy copy : survey.map().shards()) {
       ShardStatus shard = survey.shards().get(copy.id());
       for (ShardStatus.RuleStatus rule :
@@ -236,6 +237,7 @@ final class MetricRoutes {
         Long lagMs = Words.lagMs(survey.nowNs(), rule.cutNs());
         lag.raiseTo(lagMs == null ? 0 : lagMs / 1000.0, "rule", rule.rule());
         steps.add(rule.stepsPerSecond(), "rule", rule.rule());
+        suspended.add(0, "rule", rule.rule());
         storms.raiseTo(rule.isInStorm() ? 1 : 0, "rule", rule.rule());
         instances.add(
             (double) StatusReport.sum(rule.instancesByState().values(), Long::longValue),
@@ -250,11 +252,10 @@ final class MetricRoutes {
     out.gauge("rule_instances", "A rule's live instances in this node's copies.", instances);
     out.gauge("rule_steps_per_second", "A rule's work in this node's copies.", steps);
     out.gauge("rule_over_share", "1 while a rule has more work than its share of a copy.", storms);
-    Samples suspended = new Samples();
     if (!survey.map().changes().isEmpty()) {
       survey.map().inForce().suspended().keySet().forEach(rule -> suspended.add(1, "rule", rule));
     }
-    out.gauge("rule_suspended", "1 for each rule that is suspended.", suspended);
+    out.gauge("rule_suspended", "1 while a rule is suspended.", suspended);
   }
 
   private static <T> Samples each(
