@@ -1,7 +1,7 @@
 # The sieve
 
-The sieve is off by default. `-Dslicewatch.sieve=true` in `SLICEWATCH_JAVA_OPTS` turns it on, for any node at any start, and for `check`. [The engine](../docs/engine.md#the-sieve) says what it does.
-It is off because it has not been through the fault check on real processes, and because [what is left](#what-is-left) includes costs that it adds.
+[The engine](../docs/engine.md#the-sieve) says what the sieve does. Up to commit ccd6ff20 it was behind `-Dslicewatch.sieve=true`. That switch went once the fault check had passed with it,
+since no workload that was timed was faster without. Tests and `microbench` still make engines without a sieve, as its oracle.
 
 ## The problem
 
@@ -87,7 +87,7 @@ in windows of seconds: being behind made more work. Now each deadline is compare
 ## How it is tested
 
 `SieveIsInvisibleTest` runs random rules, races, drops, gaps, late events and edits with a sieve and without, while rules lag and shards restart and split. It compares verdicts as JSON, and digests at equal cuts.
-It found [N855](bugs/N855-expired-mark-makes-a-mark.md), in the engine. `JAVA_OPTS=-Dslicewatch.sieve=true simulator/run` puts it under the simulator's faults.
+It found [N855](bugs/N855-expired-mark-makes-a-mark.md), in the engine. The simulator's shards use it too.
 One run of `bench` on three real nodes, at 40,000 events/s, killed a node and restarted it with the sieve off, so that twins differed. Every verdict was right, and no node logged a digest mismatch.
 
 ## What is left

@@ -4,7 +4,6 @@ import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.Obstacles;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rows.Footprint;
-import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.Diagram;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
@@ -46,7 +45,7 @@ final class ExplainCommand implements Callable<Integer> {
           ("there is no rule '" + only + "'. " + Spelling.suggest(only, names, "")).strip());
     }
     StringJoiner out = new StringJoiner("\n");
-    AppliedRules applied = AppliedRules.always(rules).placingByOwnKey(Sieve.IS_ON);
+    AppliedRules applied = AppliedRules.always(rules).placingByOwnKey(true);
     Families families = new Families(Program.of(List.of(applied), 0));
     for (RuleVersion rule : families.program().rules()) {
       if (only == null || only.equals(rule.name())) {

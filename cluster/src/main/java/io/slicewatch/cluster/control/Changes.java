@@ -8,7 +8,6 @@ import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.RuleEdit;
-import io.slicewatch.engine.sieve.Sieve;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -114,7 +113,7 @@ final class Changes {
             Set.of(),
             false,
             true,
-            Sieve.IS_ON);
+            true);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

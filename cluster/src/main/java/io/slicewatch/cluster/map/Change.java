@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.engine.sieve.Sieve;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -69,7 +68,7 @@ public record Change(
         typesBefore,
         inForce,
         true,
-        Sieve.IS_ON);
+        true);
   }
 
   /** The size of some rule files. */

@@ -14,7 +14,6 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
@@ -300,9 +299,7 @@ public final class RuleDesk implements Actor {
         .map(RuleOutcome::rule)
         .filter(done.base.inForce().suspended()::containsKey)
         .forEach(rule -> warnings.add("warning: " + rule + ": it stays suspended"));
-    if (Sieve.IS_ON) {
-      warnings.addAll(SieveWarnings.of(present, done.rules));
-    }
+    warnings.addAll(SieveWarnings.of(present, done.rules));
     return new Reply.Applied(
         change,
         effectiveNs,

@@ -17,7 +17,6 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
-import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -124,9 +123,7 @@ final class Home implements VerdictSink {
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
-    if (Sieve.IS_ON) {
-      engine.useSieve().limitPasses(HAND_OVERS_IN_A_TURN);
-    }
+    engine.useSieve().limitPasses(HAND_OVERS_IN_A_TURN);
     engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;

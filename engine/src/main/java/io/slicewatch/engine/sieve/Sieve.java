@@ -30,13 +30,6 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain UndoLog undoes} its own part of the pass, and takes it again up to there.
  */
 public final class Sieve implements PassFilter {
-  /**
-   * Whether nodes and {@code check} use a sieve, which lowers their work for an event. It is off
-   * until it has been through the fault check. Turn it on, for any node at any start, with {@code
-   * -Dslicewatch.sieve=true}. See journal/sieve.md.
-   */
-  public static final boolean IS_ON = Boolean.getBoolean("slicewatch.sieve");
-
   /** The working arrays are let go of after this many passes that used under a quarter. */
   private static final int SMALL_PASSES = 256;
 

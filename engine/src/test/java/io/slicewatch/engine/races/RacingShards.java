@@ -54,7 +54,7 @@ final class RacingShards {
   private final List<String> sources;
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
-  private boolean hasSieve = Sieve.IS_ON;
+  private boolean hasSieve = true;
   private IntPredicate waits = _ -> false;
   private boolean isInterrupted;
   private int stepsPerTurn = 1;

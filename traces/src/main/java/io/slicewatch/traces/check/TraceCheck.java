@@ -8,7 +8,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
@@ -88,7 +87,7 @@ public final class TraceCheck {
   public TraceCheck(
       RuleSet rules, TraceOptions options, OptionalLong untilNs, Resources resources) {
 
-    this.program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(Sieve.IS_ON)), 0);
+    this.program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
     this.rules = rules.rules();
     this.options = options;
     this.untilNs = untilNs;
@@ -238,9 +237,7 @@ public final class TraceCheck {
     double spanNs = Math.max(1, (double) trace.lastNs() - (double) trace.firstNs());
     try (Engine engine =
         Engine.create(program, sorted.ranges().get(range), sources, found -> report(found, sink))) {
-      if (Sieve.IS_ON) {
-        engine.useSieve();
-      }
+      engine.useSieve();
       sorted.play(
           range,
           massLosses.playedTo(TraceSink.of(engine), program, sources),
