@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** What a change of rules will cost while the sieve is on, for whoever applies it. */
+/** What a change of rules leaves to the engine and not the sieve, for whoever applies it. */
 final class SieveWarnings {
   private SieveWarnings() {}
 
