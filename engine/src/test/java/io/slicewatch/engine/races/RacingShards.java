@@ -288,7 +288,7 @@ final class RacingShards {
         for (int rule = 0; next < log.size() && rule < program.rules().size(); rule++) {
           waiting.set(rule, waits.test(rule));
         }
-        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs() || isBusy(waiting); ) {
+        for (List<Long> cutsNs = List.of(); !cutsNs.equals(cutsNs()) || isBusy(waiting); ) {
           cutsNs = cutsNs();
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           inbox.advance(
@@ -317,9 +317,8 @@ final class RacingShards {
       return cutNs < 0 || frontierNs - cutNs < stepNs ? frontierNs : cutNs + stepNs;
     }
 
-    private long cutsNs() {
-      return IntStream.range(0, program.rules().size()).mapToLong(r -> engine.cutNs(r) / 2).sum()
-          + engine.cutNs(0) % 2;
+    private List<Long> cutsNs() {
+      return IntStream.range(0, program.rules().size()).mapToObj(engine::cutNs).toList();
     }
 
     private void route(int sequence) {
