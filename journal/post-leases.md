@@ -29,7 +29,7 @@ Those with no numbers were weighed by reasoning.
 | Question | Tried or weighed | Chosen |
 |---|---|---|
 | Is the loss of a node without a lease trouble? | No. But W9's own victim had never had a post. Always: then each idle node's loss blinds rules, a week after one `curl` | Only if a post arrives between its last word and the end of the time for retries. The gap then withdraws |
-| How does a lane know that node's last word? | From when the map marks it down, less a constant that would have to cover an election | It asks once a second, and holders five to ten times |
+| How does a lane know that node's last word? | From when the map marks it down, less a constant that would have to cover an election | It asks once a second, each 0.4 s while any lease runs, and holders five to ten times a second |
 | When is a holder a gap? | Built first: once its watermark is 1.5 s old. One slow post to a cold node would then be a gap by itself | A live holder is waited for. A silent one is a gap after 5 s, or after 1.2 s if posts are coming |
 | How long is a lease? | Built first: a minute. Eight older test cases that harm a node without a lease got a violation where they had had a suspect, which shows what rare clients would get | 10 minutes. A longer one makes more idle nodes' losses lasting gaps |
 | How does a node take a lease in time? | The frontier's own slack of 0.3 s, which a cold node can miss | The port tells of a post before it is parsed, and while any lease runs the watermark stays 0.6 s behind the clock. The scout sets out only at 1 s |
@@ -41,7 +41,7 @@ Those with no numbers were weighed by reasoning.
 
 - A gap concerns every key. A rule without timers stays in doubt after a restart under such posts, until `gaps dismiss`. That is what [V21](bugs/V21-delayed-gap-blinds-every-key.md) had tried to avoid.
 - While a holder is down, its gap goes on, since dead and cut off look alike.
-- Trouble at a node without a lease is known only afterwards. Violations of that stretch are raised and then withdrawn, true ones too.
+- Where posts are rare, the silence of a node without a lease becomes a gap only afterwards. Violations of that stretch are raised and then withdrawn, true ones too. See [N951](bugs/N951-an-idle-nodes-failure-withdraws.md).
 - Alerts on posted types come up to 0.3 s later while a lease runs.
 - With syncs of 800 ms, `SlowAnswersTest` now met backpressure, which its client did not expect. That is by chance: of twelve sync times from 720 to 950 ms, 8f41992a turned a post away at two, and this at three.
   From 800 ms that client now retries, as a real one must, and the test has two slower cases.

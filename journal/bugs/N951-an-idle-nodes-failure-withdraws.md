@@ -1,18 +1,33 @@
 # N951: the failure or restart of a node that has had no post withdraws true violations
 
-State: open
+State: fixed
 
 **Found by** a model that ran real nodes under load, with two clients that post events without times. It showed in each of four runs: a restart by `node can-stop` and SIGTERM, SIGTERM with a second fault,
 a cut, and the loss of a zone. Each withdrew 2 to 4 true violations of the one rule that used posted types. Each withdrawal left a suspect, and rules that only emitters feed kept all theirs.
 
-**Cause.** Lanes do not wait for a node without a [lease](../post-leases.md). They ask it once a second, and take it for silent after 2.2 s. A client may have tried it meanwhile, so the `delayed` gap starts at its last word.
-By then the failures of those seconds have been reported, and a gap that is announced late withdraws them. This is as [the manual](../../docs/http.md#when-posts-are-kept-out) says.
+**Cause.** Lanes did not wait for a node without a [lease](../post-leases.md). They asked it once a second, and took it for silent after 2.2 s. A client may have tried it meanwhile, so the `delayed` gap starts at its last word.
+By then the failures of those seconds have been reported, and a gap that is announced late withdraws them.
 
 The same check saw no such withdrawal at 8f41992a, and this logic has not changed since. The likely reason is that a failover used to hold all rules until the gap was known. That was not measured.
 
-| Option, none of them built | Cost |
-|---|---|
-| A node that is told to stop gives a last word, which covers its absence | It helps only planned restarts. A client may still try the stopped node |
-| Hold the posted types at a node's last word while its lane fails over, or once a question to it is overdue | Their alerts come up to 2.2 s later in a fault, and the same failures are suspects from the start |
+**Fix.** Two kinds of trouble had been taken for one.
 
-**Test.** `PostLeasesTest.aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`.
+| The node | A client that tries it | Now |
+|---|---|---|
+| Was told to stop, or its host refuses connections within 0.5 s of the first unanswered question | Is refused at once, and turns to another node | No trouble. Any pause is the client's own |
+| Is silent | Waits for its timeout | While posts are coming, the posted types stay at its last word until the silence counts as trouble, which takes 1.2 s. The failures of that stretch are suspects from the start |
+
+The last word must be newer than what has been judged. So while any lease runs, lanes ask every node each 0.4 s, in place of each second. They ask at the same moments, or one lane's gap would start before another's and withdraw what lay between.
+
+| Option that lost | Why |
+|---|---|
+| No trouble at any node without a lease | [W9](W9-prompt-retry-is-blamed.md) would be back |
+| Hold for a silent node whether or not posts are coming | An idle node would delay alerts that stand, and a retry may come 10 s later anyway |
+| Withdraw only for the keys that are posted afterwards | It claims to know every retry, as the narrowing did that caused [W10](W10-post-beside-a-cut-off-node.md) |
+
+**Found on the way.** The new timing made `orOneThatLostPowerJustAfterItsAnswerOrBeforeIt` fail. A link that healed delivered a dead process's request for a lease, a minute late, and the node's whole absence became a gap.
+A report that is over 5 s old now counts as a last word only from the process that the lane knows already.
+
+**What remains.** If a node is silent and the first post comes over 1.2 s later, that post may be a retry. Violations have been reported by then, and the gap withdraws them. A holder's planned restart is still a gap, which withdraws nothing.
+
+**Tests.** In `PostLeasesTest`: `aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`, `norWhenItFallsSilentWhilePostsAreComing` and `aPlannedRestartWithoutALeaseIsNoGap`.

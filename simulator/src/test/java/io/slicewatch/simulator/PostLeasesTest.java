@@ -2,10 +2,12 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
@@ -13,7 +15,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Port;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -307,7 +308,6 @@ class PostLeasesTest extends ClusterScenario {
    * It may be a suspect instead, but whoever is paged for it should not then be told to forget it.
    */
   @Test
-  @KnownBug("N951")
   void aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails() {
     post(healthy, "hold", "a");
     run(4900);
@@ -320,6 +320,53 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(subscriber.verdicts())
         .anyMatch(each -> each.binding().containsValue("a"))
         .noneMatch(each -> each.withdraws() != null);
+  }
+
+  /** A client may be waiting for it, so the failures since its last word are suspects at once. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 270})
+  void norWhenItFallsSilentWhilePostsAreComing(int phaseMs) {
+    run(phaseMs);
+    postHolds(0, 70);
+    world.network().isolate(troubled);
+    postHolds(70, 120);
+    world.network().healAll();
+    plant();
+
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
+    assertThat(standing()).contains("k0", "k10", "planted").doesNotContain("k30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPlannedRestartWithoutALeaseIsNoGap(boolean leadsALane) {
+    int leader =
+        cluster.map().lanes().stream()
+            .map(lane -> lane.primary().node())
+            .filter(node -> node != healthy)
+            .findFirst()
+            .orElseThrow();
+    int node = leadsALane ? leader : troubled;
+    postHolds(0, 70);
+    List<Message> answers = new ArrayList<>();
+    operator.ask(Address.agent(node), new Request.HandOver(), answers::add);
+    postHolds(70, 120);
+    assertThat(answers).hasOnlyElementsOfType(Reply.Done.class).isNotEmpty();
+    // Its address goes with it, as a pod's does.
+    world.host(node).losePower();
+    postHolds(120, 200);
+    cluster.boot(world.host(node));
+    postHolds(200, 400);
+    run(7000);
+
+    assertThat(subscriber.verdicts()).hasSize(400).allMatch(Verdict::isViolation);
+  }
+
+  private void postHolds(int from, int until) {
+    for (int i = from; i < until; i++) {
+      post(healthy, "hold", "k" + i);
+      run(100);
+    }
   }
 
   private void assertOnlyAPlantedViolationStands() {

@@ -92,6 +92,15 @@ final class PostTrouble {
     }
   }
 
+  boolean hadPostSince(long timeNs) {
+    return lastPostNs >= timeNs;
+  }
+
+  /** Whether trouble, be it only suspected, runs from this time until now. */
+  boolean isKnownSince(long timeNs) {
+    return lasts() && trouble().sinceNs() <= timeNs;
+  }
+
   /** Whether the gap runs without a break from this time until now. */
   boolean covers(long sinceNs) {
     return draft.state().postGap().covers(types.all(), sinceNs, clock.nowNs());

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the frontier of the posted types behind the posts that nodes have yet to pass on.
@@ -20,8 +21,9 @@ import java.util.TreeMap;
  * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long as
  * it may be alive: it may be cut off together with its clients.
  *
- * <p>Other nodes hold nothing back. They are asked seldom, and only so that the lane knows their
- * last word if they fail.
+ * <p>Other nodes are asked less often. One that falls silent may have a client waiting for it. So
+ * while posts are coming, the time since its last word, which is about to become a gap, is not
+ * judged. One whose process is seen to end is no trouble, since clients are turned away at once.
  */
 final class PostWatermark {
   /** A watermark stays this far behind the clock, so that another node has time to take a lease. */
@@ -33,7 +35,19 @@ final class PostWatermark {
   /** A silent holder is waited for this long, unless a gap already stands for its posts. */
   private static final long PATIENCE_NS = Duration.ofSeconds(5).toNanos();
 
-  private static final long ASK_ALL_EVERY_NS = Duration.ofSeconds(1).toNanos();
+  /** While a lease runs, so that every node's last word is newer than the watermark. */
+  private static final long ASK_ALL_EVERY_NS = Duration.ofMillis(400).toNanos();
+
+  private static final long ASK_ALL_WHEN_IDLE_NS = Duration.ofSeconds(1).toNanos();
+
+  /** Lanes tick a little before round times, and all ask at the same ones. */
+  private static final long TICK_LEAD_NS = Duration.ofMillis(80).toNanos();
+
+  /** A process that is found gone any later after a question may have hung before it ended. */
+  private static final long PROMPT_END_NS = Duration.ofMillis(500).toNanos();
+
+  /** Posts are coming for this long after each. */
+  private static final long POSTS_COME_NS = Duration.ofSeconds(3).toNanos();
 
   /** A node's last word. */
   private record Word(long bootId, long doneNs, long errorNs, long heardNs) {}
@@ -44,7 +58,9 @@ final class PostWatermark {
   private final PostedTypes types;
   private final PostTrouble trouble;
   private final Map<Integer, Word> wordByNode = new TreeMap<>();
-  private long askedAllNs;
+  private final Map<Integer, Long> unansweredSinceNs = new HashMap<>();
+  private final Map<Integer, Long> endedBootByNode = new HashMap<>();
+  private long lastRound;
 
   PostWatermark(
       Context context, ClusterClock clock, Draft draft, PostedTypes types, PostTrouble trouble) {
@@ -62,36 +78,70 @@ final class PostWatermark {
   void ask(ClusterMap map) {
     if (types.all().isEmpty() && leases().isEmpty()) {
       wordByNode.clear();
+      unansweredSinceNs.clear();
       return;
     }
     long nowNs = clock.nowNs();
-    boolean asksAll = Math.abs(nowNs - askedAllNs) >= ASK_ALL_EVERY_NS;
-    askedAllNs = asksAll ? nowNs : askedAllNs;
+    long round =
+        (nowNs + TICK_LEAD_NS) / (leases().isEmpty() ? ASK_ALL_WHEN_IDLE_NS : ASK_ALL_EVERY_NS);
+    boolean asksAll = round != lastRound;
+    lastRound = round;
     for (Member node : map.members()) {
-      if (node.up() && node.bootId() != Member.NO_BOOT) {
+      if (node.up()
+          && node.bootId() != Member.NO_BOOT
+          && node.bootId() != endedBootByNode.getOrDefault(node.id(), Member.NO_BOOT)) {
         wordByNode.putIfAbsent(node.id(), new Word(node.bootId(), nowNs - SLACK_NS, 0, nowNs));
       }
       if (hasLease(node.id()) || (asksAll && node.up())) {
         context.send(PostDesk.address(node.id()), new PostDesk.Ask());
+        if (wordByNode.containsKey(node.id())) {
+          unansweredSinceNs.putIfAbsent(node.id(), nowNs);
+        }
       }
     }
-    new TreeMap<>(wordByNode).forEach((node, last) -> check(map, node, last));
+    new TreeMap<>(wordByNode).forEach((node, last) -> check(map.member(node), node, last));
   }
 
-  private void check(ClusterMap map, int node, Word last) {
-    boolean hasLeft = map.member(node) == null;
-    if (hasLease(node) ? hasLeft : !hasLeft && !map.isUp(node)) {
-      trouble.processIsGone(last.doneNs + 1, hasLease(node));
+  private void check(@Nullable Member member, int node, Word last) {
+    long waitedNs = clock.nowNs() - unansweredSinceNs.getOrDefault(node, clock.nowNs());
+    if (member == null) {
+      if (hasLease(node)) {
+        trouble.processIsGone(last.doneNs + 1, true);
+      }
       forget(node);
-    } else if (hasLeft) {
+    } else if (hasLease(node)) {
+      if (clock.nowNs() - last.heardNs > SILENCE_NS) {
+        trouble.nodeIsSilent(last.doneNs + 1, false);
+      }
+    } else if (member.fitness() == Member.Fitness.STOPPING
+        || (waitedNs < PROMPT_END_NS && context.findsNoProcessAt(node))) {
+      endedBootByNode.put(node, last.bootId);
       forget(node);
-    } else if (clock.nowNs() - last.heardNs
-        > SILENCE_NS + (hasLease(node) ? 0 : ASK_ALL_EVERY_NS)) {
+    } else if (!member.up()) {
+      trouble.processIsGone(last.doneNs + 1, false);
+      forget(node);
+    } else if (waitedNs > SILENCE_NS) {
       trouble.nodeIsSilent(last.doneNs + 1, false);
     }
   }
 
   void heard(int node, PostDesk.Report report) {
+    Word last = wordByNode.get(node);
+    // An old report may come from a process that has long been dead, once a link has healed.
+    if ((last != null && last.bootId == report.bootId())
+        || clock.nowNs() - report.doneNs() <= PATIENCE_NS) {
+      takeWord(node, report);
+    }
+    KeptOut posts = report.keptOut();
+    if (posts != null) {
+      trouble.keptOut(posts);
+      draft.afterCommit(() -> context.send(PostDesk.address(node), new PostDesk.Logged(posts)));
+    }
+  }
+
+  private void takeWord(int node, PostDesk.Report report) {
+    unansweredSinceNs.remove(node);
+    endedBootByNode.remove(node, report.bootId());
     Word before =
         wordByNode.put(
             node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
@@ -99,11 +149,6 @@ final class PostWatermark {
       trouble.processIsGone(before.doneNs + 1, hasLease(node));
     }
     noteLease(node, report.hasLease() ? report.bootId() : Member.NO_BOOT);
-    KeptOut posts = report.keptOut();
-    if (posts != null) {
-      trouble.keptOut(posts);
-      draft.afterCommit(() -> context.send(PostDesk.address(node), new PostDesk.Logged(posts)));
-    }
   }
 
   /** Holds the posted types in the next frontier at the watermark. */
@@ -115,6 +160,14 @@ final class PostWatermark {
         trouble.nodeIsSilent(last.doneNs + 1, true);
       } else {
         watermarkNs = Math.min(watermarkNs, last.doneNs);
+      }
+    }
+    if (trouble.hadPostSince(clock.nowNs() - POSTS_COME_NS)) {
+      for (int node : unansweredSinceNs.keySet()) {
+        long doneNs = requireNonNull(wordByNode.get(node)).doneNs;
+        if (!hasLease(node) && !trouble.isKnownSince(doneNs + 1)) {
+          watermarkNs = Math.min(watermarkNs, doneNs);
+        }
       }
     }
     Map<String, Long> limits = new HashMap<>();
@@ -151,6 +204,7 @@ final class PostWatermark {
 
   private void forget(int node) {
     wordByNode.remove(node);
+    unansweredSinceNs.remove(node);
     noteLease(node, Member.NO_BOOT);
   }
 
