@@ -30,4 +30,12 @@ A guess within 30 s of another now keeps that one's last sure time.
 
 **Cost.** A restart of every machine is now a gap also if the emitters that ran on can be read only to between 2 and 20 ms, as on loaded machines. If only the nodes restart, the leader's own monotonic clock is exact, and there is no gap.
 
-**Left.** This covers an election in which no clock is running. A restarted leader that takes the time from a running node can still be off by half that vote's trip. It states that error for up to a minute, but a timer that spans the election does not carry it.
+## Beside a running clock
+
+That left a restarted leader that takes the time from a running node. With 26 ms of delay one way, it was 13 ms off. It stated that error for up to a minute, but a timer that spanned the election did not carry it.
+
+**Fix.** The same rule holds: the leader waits 1.5 s for a vote whose round trip is within 4 ms, and then calls the time a guess.
+
+**Weighed.** The leader's own uptime needs no network, but cluster time has leaned and drifted away from it while the node was down. Handing the lead to a running node would spare the gap, but needs the guess too, for when that fails.
+
+**Test.** `ClusterTimeTest.aRestartedLeaderOnASlowNetworkKeepsTheTimeOrCallsItAGuess`. The simulator's oracle now allows a guess by a leader that had no time, within 30 s of a delay.

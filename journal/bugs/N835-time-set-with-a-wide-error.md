@@ -1,6 +1,6 @@
 # N835: after an outage the cluster's time had an error of 5 s, and a healthy source got a `clock` gap
 
-State: open
+State: fixed
 
 **Found by** seed 8211 of the simulator, when standby connections gave it another history. It is needless doubt, and no verdict was false.
 
@@ -8,6 +8,9 @@ State: open
 gave out the time with an error of 5.03 s, and did not call it a guess. A source that had started in the outage took its first readings then, so its events were a `clock` gap. The
 oracle allows such a gap only after a guess.
 
-**Not traced.** Whether the election of the time could have done better, or the oracle should allow a gap whenever the error is over 1 s.
+**Likely cause.** A node whose wall clock has just been set ahead takes that for a possible stop of its own clock, for one round of probes, and its vote then has that error. The election waited for a better vote only during its own first 1.5 s.
+With a voter missing it cannot end in less than 2 s, so it then never waited. Later changes had given the seed another history, so this was read from the code, and fits every figure above.
 
-**Test.** None fails now. Later changes gave that seed another history, in which it passes with nothing excused, but the cause was not fixed.
+**Fix.** The 1.5 s count from the first moment at which there are enough votes.
+
+**Test.** `ClockElectionTest.norIsItInAnElectionThatHasWaitedForAMissingVoter`.

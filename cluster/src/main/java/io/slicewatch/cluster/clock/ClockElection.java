@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -61,6 +62,9 @@ final class ClockElection {
   private final int self;
   private final long startedNs;
   private final Map<Integer, Counted> votes = new TreeMap<>();
+
+  /** Since when there have been enough votes, but no good one of a running clock. */
+  private @Nullable Long wantingSinceNs;
 
   ClockElection(int self, long nowNs) {
     this.self = self;
@@ -117,12 +121,7 @@ final class ClockElection {
     }
     List<Counted> running = with(Basis.RUNNING, votes.values());
     if (!running.isEmpty()) {
-      List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
-      Counted chosen = unlessStopped(middleOf(sure.isEmpty() ? running : sure));
-      // A node whose wall clock has just been set is unsure for a moment.
-      return chosen.vote().errorNs() >= UNSURE_NS && waitedNs < WITNESS_WAIT_NS
-          ? null
-          : narrowedByWitnesses(chosen);
+      return byRunningClocks(running, nowNs);
     }
     long floorNs = floorNs();
     List<Counted> possible =
@@ -150,6 +149,39 @@ final class ClockElection {
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+  }
+
+  /**
+   * Timers run on through this election, and no event's bound covers what a slow network shifts the
+   * time by. So it takes a vote that came promptly, and without one is a guess.
+   */
+  private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
+    List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
+    Counted middle = unlessStopped(middleOf(sure.isEmpty() ? running : sure));
+    Counted chosen =
+        middle.looseNs() <= NEGLIGIBLE_NS
+            ? middle
+            : tightestNear(middle, running.contains(middle) ? sure.stream() : witnessed());
+    long errorNs = errorBesideWitnessesNs(chosen);
+    boolean isLoose = chosen.looseNs() > NEGLIGIBLE_NS;
+    // A node whose wall clock has just been set is unsure for a moment.
+    if (isLoose || errorNs >= UNSURE_NS) {
+      wantingSinceNs = Objects.requireNonNullElse(wantingSinceNs, nowNs);
+      if (nowNs - wantingSinceNs < WITNESS_WAIT_NS) {
+        return null;
+      }
+    }
+    return new Result(chosen.offsetNs(), errorNs, isLoose);
+  }
+
+  /** Of the votes that agree with one, returns that which was measured and carried most exactly. */
+  private static Counted tightestNear(Counted chosen, Stream<Counted> others) {
+    return others
+        .filter(other ->
+            Math.abs(other.offsetNs() - chosen.offsetNs())
+                <= chosen.looseNs() + other.looseNs() + NEGLIGIBLE_NS)
+        .min(Comparator.comparingLong(Counted::looseNs))
+        .orElse(chosen);
   }
 
   /** The latest time that any vote remembers. There must be a vote. */
@@ -199,13 +231,7 @@ final class ClockElection {
    * witnessed vote whose error is negligible. If none comes in time, it is a guess.
    */
   private @Nullable Result exactOrGuessed(Counted chosen, long waitedNs) {
-    Counted best =
-        witnessed()
-            .filter(other ->
-                Math.abs(other.offsetNs() - chosen.offsetNs())
-                    <= chosen.looseNs() + other.looseNs() + NEGLIGIBLE_NS)
-            .min(Comparator.comparingLong(Counted::looseNs))
-            .orElse(chosen);
+    Counted best = tightestNear(chosen, witnessed());
     if (best.looseNs() <= NEGLIGIBLE_NS) {
       return best.result();
     }
@@ -246,14 +272,13 @@ final class ClockElection {
   }
 
   /** A running clock is no further from the truth than from a witness that bears it out. */
-  private Result narrowedByWitnesses(Counted running) {
-    long errorNs =
+  private long errorBesideWitnessesNs(Counted running) {
+    return
         witnessed()
             .filter(other ->
                 Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
             .mapToLong(other -> 2 * other.result().errorNs())
             .reduce(running.result().errorNs(), Math::min);
-    return new Result(running.offsetNs(), errorNs, false);
   }
 
   private Stream<Counted> witnessed() {

@@ -61,6 +61,17 @@ class ClockElectionTest {
   }
 
   @Test
+  void norIsItInAnElectionThatHasWaitedForAMissingVoter() {
+    ClockElection election = new ClockElection(0, -3000 * MS);
+    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 5030), 0, 0);
+    assertThat(election.result(List.of(0, 1, 2), 0)).isNull();
+    election.count(1, vote(Basis.RUNNING, 0, 30), 0, 0);
+    assertThat(election.result(List.of(0, 1, 2), 0))
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 30 * MS, false));
+  }
+
+  @Test
   void ofTwoVotesThatRestOnWitnessesAloneTheLaterWins() {
     assertThat(mistakeOf(vote(Basis.CORRECTED, -4400, 27), vote(Basis.CORRECTED, 0, 35))).isZero();
   }

@@ -6,6 +6,7 @@ import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -204,6 +205,31 @@ class ClusterTimeTest {
       endDelay.run();
       rig.run(8);
       assertClose(rig);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "3, false", "9, true", "26, true"})
+  void aRestartedLeaderOnASlowNetworkKeepsTheTimeOrCallsItAGuess(int delayMs, boolean isGuess) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      // The only running clock is out of reach until one of the others leads.
+      rig.world.network().isolate(2);
+      List.of(0, 1).forEach(node -> rig.host(node).losePower());
+      Runnable endDelay = rig.world.network().delayOneWay(2, false, Duration.ofMillis(delayMs));
+      List.of(0, 1).forEach(rig::boot);
+      rig.run(1.5);
+      rig.world.network().healAll();
+      rig.run(10);
+      assertThat(rig.status(0).leader()).isNotEqualTo(2);
+      endDelay.run();
+      rig.run(10);
+
+      long guessedAtNs = Objects.requireNonNull(rig.agent(2)).services().clock().guess().atNs();
+      assertThat(guessedAtNs > 0).as("a guess, with an error of " + rig.clockError(2)).isEqualTo(isGuess);
+      if (!isGuess) {
+        assertClose(rig);
+      }
     }
   }
 
