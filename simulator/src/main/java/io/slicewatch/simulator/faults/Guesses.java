@@ -98,7 +98,9 @@ final class Guesses implements Network.Observer {
       if (reading.guess().atNs() > guessedAtNs) {
         guessedAtNs = reading.guess().atNs();
         allow(from.node());
-        allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
+        if (lately(OUTAGES) > 0) {
+          allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
+        }
       }
       tenants.forEach(tenant -> tenant.history().noteTime(world.trueTimeNs(), reading.clusterNs()));
       allLostTheTime = false;
@@ -115,8 +117,10 @@ final class Guesses implements Network.Observer {
 
   private void allow(int node) {
     boolean wasCutOff = lately(OUTAGES) > 0 && lately(HINDRANCES) > 0;
+    // A machine that slept while its node was down has only its coarse uptime to tell for how long.
+    boolean mostSlept = lately(EnumSet.of(Fault.SUSPENSION)) > 1;
     Invariant.NO_NEEDLESS_DOUBT.require(
-        (allLostTheTime && (wasCutOff || lately(OUTAGES) > 1))
+        (allLostTheTime && (wasCutOff || mostSlept || lately(OUTAGES) > 1))
             || (lostTheTime.contains(node) && lately(DELAYS) > 0),
         () -> "no fault explains why node " + node + " had to guess the time");
     tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
