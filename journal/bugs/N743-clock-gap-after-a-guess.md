@@ -17,6 +17,10 @@ Holding the promise back instead would have stalled the source's rules for up to
 
 **Tests.** `GuessedTimeTest.norDoThoseThatWereEmittedLongIntoTheOutage`, and the seed, which has no excuse now. The gap for a held record has no test of its own.
 
-**Cost.** Two numbers for each source, in memory. The gap for a held record is for all of its source's types.
+**The first fix left a hole.** The kept promise was only in memory. If the lane started again after the source's promise had passed the guess, the next gap reached back as before.
+It is now a note in the log (`Note.PromisedBeforeGuess`), written when the promise passes the guess, and a field of the lane's head.
+`GuessedTimeTest.evenIfTheirLaneStartsAgainBetweenTwoOfThem` failed with a withdrawal before that.
+A first try at this test, with one adopted event, passed without the fix at six moments of restart: the frontier of the source's types stayed before the guess, and a new primary takes that for the promise.
+It takes a logged event that is later than the guess.
 
-**Left.** The kept promise is not logged. If the lane fails over again after the source's promise has passed the guess, a later gap reaches back as before, which is the safe side.
+**Cost.** One note for each source and guess. The gap for a held record is for all of its source's types.

@@ -108,6 +108,33 @@ class GuessedTimeTest extends ClusterScenario {
     assertOnlyTheOldOrderIsAViolationBesideTheGap();
   }
 
+  /** The next primary knows from the first event that the source's promise has passed the guess. */
+  @Test
+  void evenIfTheirLaneStartsAgainBetweenTwoOfThem() {
+    Application shop = connect("shop", "order", "settle");
+    run(10_000);
+    shop.emit("order", Map.of("id", "old"));
+    run(3000);
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    run(10_000);
+    shop.emit("settle", Map.of("id", "other"));
+    run(15_000);
+    shop.emit("settle", Map.of("id", "another"));
+    run(500);
+    shop.kill();
+    run(20_000);
+    cluster.hosts().forEach(cluster::boot);
+    run(8000);
+    shop.boot();
+    run(8000);
+    cluster.hosts().forEach(Host::kill);
+    cluster.hosts().forEach(cluster::boot);
+    run(90_000);
+
+    assertOnlyTheOldOrderIsAViolationBesideTheGap();
+  }
+
   private void assertOnlyTheOldOrderIsAViolationBesideTheGap() {
     assertThat(subscriber.violations())
         .extracting(Verdict::binding)

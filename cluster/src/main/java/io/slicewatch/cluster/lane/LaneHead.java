@@ -77,5 +77,37 @@ record LaneHead(
       @JsonInclude(Include.NON_DEFAULT) boolean paused,
       @JsonInclude(Include.NON_DEFAULT) boolean backWithoutNews,
       @JsonInclude(Include.NON_DEFAULT) boolean actsOnceAccepted,
-      @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes) {}
+      @JsonInclude(Include.NON_NULL) @Nullable List<String> allTypes,
+      @JsonInclude(Include.NON_DEFAULT) long promiseBeforeGuessNs) {
+    static StoredSource of(Source s, int declarations) {
+      return new StoredSource(
+              s.ref(),
+              s.info.name(),
+              s.info.incarnation(),
+              s.visit,
+              s.info.host(),
+              s.info.pid(),
+              s.info.ownTimes(),
+              declarations,
+              s.firstSequence,
+              s.nextSequence,
+              s.taken,
+              s.refused,
+              s.lastNs,
+              s.postedPromiseNs,
+              s.phase,
+              s.gapId,
+              s.sinceNs,
+              s.phaseOffset,
+              s.settledNs,
+              s.silentNs,
+              s.listing,
+              s.bookmark,
+              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
+              s.isPaused,
+              s.isBackWithoutNews,
+              s.actsOnceAccepted,
+              s.allTypes, s.promiseBeforeGuessNs);
+    }
+  }
 }

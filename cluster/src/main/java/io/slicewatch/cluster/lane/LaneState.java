@@ -419,6 +419,8 @@ final class LaneState implements RecordSink {
       case Note.Trouble newer -> trouble = newer;
       case Note.PostGap newer -> postGap = newer;
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
+      case Note.PromisedBeforeGuess kept ->
+          source(kept.ref()).promiseBeforeGuessNs = kept.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
       case Note.Claimed claimed -> keyOwners.add(claimed);
@@ -481,35 +483,7 @@ final class LaneState implements RecordSink {
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
     for (Source s : byRef.values()) {
-      stored.add(
-          new LaneHead.StoredSource(
-              s.ref(),
-              s.info.name(),
-              s.info.incarnation(),
-              s.visit,
-              s.info.host(),
-              s.info.pid(),
-              s.info.ownTimes(),
-              Objects.requireNonNull(indexes.get(s.declarations)),
-              s.firstSequence,
-              s.nextSequence,
-              s.taken,
-              s.refused,
-              s.lastNs,
-              s.postedPromiseNs,
-              s.phase,
-              s.gapId,
-              s.sinceNs,
-              s.phaseOffset,
-              s.settledNs,
-              s.silentNs,
-              s.listing,
-              s.bookmark,
-              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas(),
-              s.isPaused,
-              s.isBackWithoutNews,
-              s.actsOnceAccepted,
-              s.allTypes));
+      stored.add(LaneHead.StoredSource.of(s, Objects.requireNonNull(indexes.get(s.declarations))));
     }
     return new LaneHead(
         HEAD_VERSION,
@@ -586,6 +560,7 @@ final class LaneState implements RecordSink {
       source.isBackWithoutNews = s.backWithoutNews();
       source.actsOnceAccepted = s.actsOnceAccepted();
       source.allTypes = s.allTypes();
+      source.promiseBeforeGuessNs = s.promiseBeforeGuessNs();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.taken = s.taken();

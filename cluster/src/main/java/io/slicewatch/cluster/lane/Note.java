@@ -43,7 +43,8 @@ sealed interface Note {
           AwaitedOnAll.class,
           SenderDelay.class,
           BackWithoutNews.class,
-          ActsOnceAccepted.class);
+          ActsOnceAccepted.class,
+          PromisedBeforeGuess.class);
 
   /**
    * A source's first contact.
@@ -167,6 +168,9 @@ sealed interface Note {
 
   /** The last guess of the time that has been dealt with. See {@link TimeDoubts}. */
   record Guessed(long atNs) implements Note {}
+
+  /** See {@link Source#promiseBeforeGuessNs}. */
+  record PromisedBeforeGuess(int ref, long promiseNs) implements Note {}
 
   /** The first source of an idempotency key. See {@link KeyClaims}. */
   record Claimed(long key, int source) implements Note {}

@@ -61,6 +61,12 @@ final class Source {
   /** If it is an emitter that is awaited on every event type, all that there are so far. */
   @Nullable List<String> allTypes;
 
+  /**
+   * Its last promise before one that passed a guess of the time, or 0. No clock gap of it starts
+   * earlier.
+   */
+  long promiseBeforeGuessNs;
+
   // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
   // them.
   long promiseNs;
@@ -126,9 +132,6 @@ final class Source {
 
   /** For a part of a post: its events are later than this, however wide their bounds. */
   long happenedAfterNs;
-
-  /** Its last promise from before a guess of the time, or 0. No clock gap of it starts earlier. */
-  long promiseBeforeGuessNs;
 
   /** The end of the gap that was logged for its held records whose times are uncertain, or 0. */
   long heldUnsureUntilNs;

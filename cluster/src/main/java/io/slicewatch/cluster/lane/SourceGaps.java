@@ -198,19 +198,20 @@ final class SourceGaps {
     return isMassLoss;
   }
 
-  /** Call this before a source's promise rises, as it may then pass the last guess of the time. */
-  void keepPromiseBeforeGuess(Source source) {
-    if (source.promiseNs < clock.guess().atNs()) {
-      source.promiseBeforeGuessNs = source.promiseNs;
+  /** Tells the next primary a source's former promise, if the new one has passed a guess. */
+  void notePromiseBeforeGuess(Source source, long formerNs) {
+    long guessNs = clock.guess().atNs();
+    if (formerNs > 0 && formerNs < guessNs && source.promiseNs >= guessNs) {
+      draft.note(new Note.PromisedBeforeGuess(source.ref(), formerNs));
     }
   }
 
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
     // A cluster that has had to guess the time since is the one that contradicts the promise.
-    keepPromiseBeforeGuess(source);
-    long sinceNs =
-        reason == Gap.Reason.CLOCK ? Math.max(fromNs, source.promiseBeforeGuessNs + 1) : fromNs;
+    long promiseNs =
+        source.promiseNs < clock.guess().atNs() ? source.promiseNs : source.promiseBeforeGuessNs;
+    long sinceNs = reason == Gap.Reason.CLOCK ? Math.max(fromNs, promiseNs + 1) : fromNs;
     stretch(new Gap(source.gapId, source.info.name(), types, sinceNs, reason), untilNs);
   }
 

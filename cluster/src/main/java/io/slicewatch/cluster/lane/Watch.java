@@ -167,9 +167,9 @@ final class Watch {
   /** Takes a promise. One that is stuck in the past is as good as silence. */
   void promised(Source source, long promiseNs, long nowNs) {
     if (promiseNs > source.promiseNs) {
-      gaps.keepPromiseBeforeGuess(source);
-      source.promiseNs =
-          Math.max(source.promiseNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
+      long formerNs = source.promiseNs;
+      source.promiseNs = Math.max(formerNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
+      gaps.notePromiseBeforeGuess(source, formerNs);
       reached(source, source.promiseNs);
     }
   }

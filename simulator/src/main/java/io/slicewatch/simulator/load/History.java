@@ -74,7 +74,7 @@ public final class History {
   public @Nullable Long timeByGuessNs(Emission emission) {
     long contactNs = firstContactNs(emission.client());
     boolean isDatedSo =
-        emission.happenedNs() < guessedAtNs
+        emission.happenedNs() < Math.max(guessedAtNs, contactNs)
             ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
             : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
     return isDatedSo ? guessNs + emission.happenedNs() - guessedAtNs : null;
