@@ -223,25 +223,25 @@ public final class Reckoner {
     return new Facts(World.join(left.variables, right.variables), fields);
   }
 
-  /** Exact if its inputs are. Otherwise nothing is known of the result. */
+  /** Exact if its inputs are. Otherwise any value, or an overflow if two trials both give one. */
   private @Nullable Value rounded(Expr.Round round, Facts facts) {
     List<Expr> inputs = Fraction.inputs(round);
-    long[] numbers = new long[inputs.size()];
+    long[][] trials = new long[2][inputs.size()];
     boolean isExact = true;
-    for (int i = 0; i < numbers.length; i++) {
+    for (int i = 0; i < inputs.size(); i++) {
       Value input = value(inputs.get(i), facts);
       if (input == null) {
         return null;
       }
-      numbers[i] = input.low();
+      long distinct = (long) Math.pow(3, inputs.indexOf(inputs.get(i)));
+      trials[0][i] = Math.clamp(distinct, input.low(), input.high());
+      trials[1][i] = Math.clamp(-7 * distinct, input.low(), input.high());
       isExact &= input.isExact();
     }
-    if (!isExact) {
-      return Value.any(round.type());
-    }
-    OptionalLong result = Fraction.round(round, numbers);
-    mayOverflow |= result.isEmpty();
-    return result.isPresent() ? Value.of(result.getAsLong()) : null;
+    OptionalLong result = Fraction.round(round, trials[0]);
+    mayOverflow |= result.isEmpty() && Fraction.round(round, trials[1]).isEmpty();
+    Value exact = result.isPresent() ? Value.of(result.getAsLong()) : null;
+    return isExact ? exact : Value.any(round.type());
   }
 
   private @Nullable Value size(Expr.Abs abs, Facts facts) {

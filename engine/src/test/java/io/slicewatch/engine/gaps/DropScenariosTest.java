@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What lost and late events, whose keys are known, do to verdicts. */
@@ -48,6 +49,30 @@ class DropScenariosTest extends Scenarios {
     assertThat(verdicts(CLOSED))
         .containsExactlyInAnyOrder(
             "* 1 inconclusive", "a 1 inconclusive", "a 2 new hold on a closed account");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 / (token / 0), true",
+    "1 / (token * 0), true",
+    "1 / (token - token), true",
+    "1 / token, false",
+    "1 / (token - 1), false"
+  })
+  void aLostEventThatMustOverflowNamesItsKey(String quotient, boolean mustOverflow) {
+    String rule =
+        """
+        event write(file: key, token: int)
+        event erase(file: key)
+        rule r per file {
+          state start { on write if 0 >= ceil(%s, 6) -> done  on erase fail "erased" }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule.formatted(quotient)));
+    write(1, 5).trace.lost().event(2, "erase", Map.of("file", "g"));
+
+    assertThat(verdicts("r")).contains("g 2 erased");
+    assertThat(verdicts("r").contains("f 1 inconclusive")).isEqualTo(mustOverflow);
   }
 
   /** The search for races follows rows, which lack the drop, so it cannot vouch for this. */
