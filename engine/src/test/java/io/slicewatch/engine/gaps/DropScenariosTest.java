@@ -67,7 +67,8 @@ class DropScenariosTest extends Scenarios {
         rule r per file {
           state start { on write if 0 >= ceil(%s, 6) -> done  on erase fail "erased" }
         }
-        """.formatted(quotient);
+        """
+            .formatted(quotient);
     program = Program.of(RuleSet.compile(rule));
     write(1, 5).trace.lost().event(2, "erase", Map.of("file", "g"));
 
