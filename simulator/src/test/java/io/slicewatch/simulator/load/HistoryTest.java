@@ -32,6 +32,14 @@ class HistoryTest {
 
   private static Emission emitted(String client, long trueNs) {
     return new Emission(
-        0, client, client, "order", Map.of(), trueNs, Emission.Timing.EMITTER, 0, Emission.Tag.NONE);
+        0,
+        client,
+        client,
+        "order",
+        Map.of(),
+        trueNs,
+        Emission.Timing.EMITTER,
+        0,
+        Emission.Tag.NONE);
   }
 }
