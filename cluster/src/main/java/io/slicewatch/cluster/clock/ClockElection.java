@@ -273,12 +273,11 @@ final class ClockElection {
 
   /** A running clock is no further from the truth than from a witness that bears it out. */
   private long errorBesideWitnessesNs(Counted running) {
-    return
-        witnessed()
-            .filter(other ->
-                Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
-            .mapToLong(other -> 2 * other.result().errorNs())
-            .reduce(running.result().errorNs(), Math::min);
+    return witnessed()
+        .filter(
+            other -> Math.abs(other.offsetNs() - running.offsetNs()) <= other.result().errorNs())
+        .mapToLong(other -> 2 * other.result().errorNs())
+        .reduce(running.result().errorNs(), Math::min);
   }
 
   private Stream<Counted> witnessed() {

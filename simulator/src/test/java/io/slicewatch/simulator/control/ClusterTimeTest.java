@@ -226,7 +226,9 @@ class ClusterTimeTest {
       rig.run(10);
 
       long guessedAtNs = Objects.requireNonNull(rig.agent(2)).services().clock().guess().atNs();
-      assertThat(guessedAtNs > 0).as("a guess, with an error of " + rig.clockError(2)).isEqualTo(isGuess);
+      assertThat(guessedAtNs > 0)
+          .as("a guess, with an error of " + rig.clockError(2))
+          .isEqualTo(isGuess);
       if (!isGuess) {
         assertClose(rig);
       }
