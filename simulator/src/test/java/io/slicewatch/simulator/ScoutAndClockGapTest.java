@@ -34,6 +34,16 @@ class ScoutAndClockGapTest extends ClusterScenario {
         state leaving { after 3s -> armed }
         state armed   { on enter fail "intruder" }
       }
+
+      event hold(account: key, hold: key)
+      event capture(hold: key)
+      event close(account: key)
+      rule closed per account, hold {
+        state start   { on hold -> open }
+        state open    { on capture -> done
+                        on close -> closing }
+        state closing { on capture fail "captured after the close" -> done }
+      }
       """;
 
   ScoutAndClockGapTest() {
@@ -73,6 +83,35 @@ class ScoutAndClockGapTest extends ClusterScenario {
 
     assertThat(subscriber.verdicts())
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
+        .extracting(Verdict::kind)
+        .containsExactly(Verdict.Kind.VIOLATION);
+  }
+
+  /** The second hold waits out the suspension unsent, so its bound is a gap and makes no race. */
+  @Test
+  void alsoIfTheGapHasAnEventOfTheSameBinding() {
+    Application till = connect("till", "close", "capture");
+    Application sleeper = connect("sleeper", "hold");
+    sleeper.emit("hold", Map.of("account", "a", "hold", "h"));
+    run(500);
+    till.emit("close", Map.of("account", "a"));
+    run(1_510);
+    List<Host> twins = cluster.map().shards().stream().map(copy -> world.host(copy.node())).toList();
+    twins.forEach(Host::pause);
+    sleeper.emit("hold", Map.of("account", "a", "hold", "h"));
+    sleeper.host().suspend();
+    run(200);
+    till.emit("capture", Map.of("hold", "h"));
+    run(500);
+    till.emit("close", Map.of("account", "a"));
+    run(3_000);
+    sleeper.host().resume();
+    run(2_000);
+    twins.forEach(Host::resume);
+    run(18_000);
+
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.binding().containsKey("hold"))
         .extracting(Verdict::kind)
         .containsExactly(Verdict.Kind.VIOLATION);
   }

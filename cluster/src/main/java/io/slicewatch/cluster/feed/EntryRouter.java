@@ -115,7 +115,7 @@ final class EntryRouter implements LaneRecords {
     long lastGiver = Tags.NOBODY;
     for (long sequence = firstSequence; cursor.next(); sequence++) {
       boolean hasProof = cursor.tagGiver() != Tags.NOBODY;
-      router.setTiming(cursor.earlyNs(), cursor.lateNs(), hasProof ? cursor.tagNs() : Tags.NONE);
+      router.setTiming(racingNs(cursor.earlyNs()), racingNs(cursor.lateNs()), hasProof ? cursor.tagNs() : Tags.NONE);
       if (hasProof) {
         lastTagNs = cursor.tagNs();
         lastGiver = cursor.tagGiver();
@@ -137,6 +137,14 @@ final class EntryRouter implements LaneRecords {
           cursor.traceOffset());
     }
     routeKeyless(source, cursor.timeNs());
+  }
+
+  /**
+   * The part of a bound in which an event races. One that the lane has made a gap has none: it may
+   * reach behind the frontier, and what a shard finds there depends on how it cut its input.
+   */
+  private static long racingNs(long boundNs) {
+    return boundNs > Protocol.MAX_ERROR_NS ? 0 : boundNs;
   }
 
   @Override

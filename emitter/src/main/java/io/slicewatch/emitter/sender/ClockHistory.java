@@ -233,9 +233,10 @@ final class ClockHistory {
     for (int i = readings.size() - 1; i >= 0 && !confirms(readings.get(i).askedNs); i--) {
       long retryNs = readings.get(i).retryNs();
       // A loose reading whose answer was slow too has used up that time before any retry was sent.
+      // What was asked before that answer came may have waited in the same stall.
       int leastRetries = retryNs < 2 * WIDE_NS ? 1 : RETRIES_OF_A_WIDE_READING;
       boolean wasRetried =
-          i + leastRetries < readings.size() && nowNs - readings.get(i).askedNs >= retryNs;
+          i + leastRetries < readings.size() && lastAskedNs() >= readings.get(i).answeredNs && nowNs - readings.get(i).askedNs >= retryNs;
       if (retryNs == 0 || wasRetried) {
         confirmedNs = readings.get(i).askedNs;
       }
