@@ -42,5 +42,5 @@ The withdrawal is [N743](N743-clock-gap-after-a-guess.md), and the missing gap w
 Of 3,000 new seeds from 120000000, 2,998 passed. 120000982 had a guess of the time that no fault explains, and 120002073 left a suspect where every order of a race fails. Neither was traced.
 Seed 122000925, among 1,200 more, left such a suspect too. All three are in `seeds.csv`.
 
-Of 400 new seeds from 150000000, at `e26fe77`, 399 passed. 150000104 leaves a race's suspect where every order fails, with bounds of 105 ms. It was not traced, and is in `seeds.csv`.
+Of 400 new seeds from 150000000, at `e26fe77`, 399 passed. 150000104 is [N1040](N1040-a-stalled-reading-counts-as-a-retry.md).
 With the sieve on, 399 of 400 from 151000000 passed. 151000390 has a scout's violation and a suspect under a `clock` gap for one step, which reads like [V23](V23-violation-or-suspect-by-chance.md). It passes with the sieve off, and was not traced either.

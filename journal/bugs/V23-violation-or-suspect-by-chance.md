@@ -55,15 +55,16 @@ A run of 10,000 seeds had 23 such failures. Eight were traced, and in each the s
 | Other events raced, under a gap that moved only events that read | Such a gap changes no order's instance | `norDoesARaceCountWhereOnlyEventsThatReadWereMoved` |
 | The failing event's type was held for posts, and the rule's other types were not | The scout waits, which is [N360](N360-scout-and-a-retried-post.md) | There |
 
-That costs one byte in a case that has error bounds. The next 10,000 seeds had nine such failures.
+Since [N811](N811-violation-and-suspect-at-a-gaps-end.md), such a bound makes no race at all. That costs one byte in a case that has error bounds. The next 10,000 seeds had nine such failures.
 
 **What failed.** A failure was to stand if the gap could only have started its instance earlier. But an event that leaves no mark may then have ended the instance, and a search of short traces found that false violation once in 85,000.
 A mended form was not tested enough to keep.
 
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
-- The overdue source turns out to have a `clock` gap, and an event of it races with a step of that very binding. Seed 61000244 showed it.
-- It has a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
+- The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
+  Seed 1020016 showed it. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
+  That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
 Of the nine, 97000711 is in `seeds.csv`. None was traced.

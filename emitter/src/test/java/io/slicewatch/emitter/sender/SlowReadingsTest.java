@@ -35,6 +35,19 @@ final class SlowReadingsTest {
   }
 
   @Test
+  void aQuestionThatWaitedInTheSamePartitionIsNoRetry() {
+    read(0);
+    nowNs = 2400 * MILLISECOND;
+    readings.add(1000 * MILLISECOND, nowNs, nowNs, 0);
+    readings.add(2000 * MILLISECOND, nowNs, nowNs, 0);
+    assertThat(readings.confirms(EVENT_NS)).isFalse();
+    read(0);
+
+    assertThat(readings.confirms(EVENT_NS)).isTrue();
+    assertThat(readings.find(EVENT_NS).latestNs() - EVENT_NS).isLessThan(20 * MILLISECOND);
+  }
+
+  @Test
   void anEventDoesNotWaitForEverOnANetworkThatStaysSlow() {
     read(0);
     nowNs = 2 * EVENT_NS;
