@@ -7,7 +7,7 @@ import io.slicewatch.wire.Varints;
 
 /** Some events of one key and one entrance, in no order: what {@link Sums} needs of them. */
 public final class Addends {
-  /** Below this size, an amount is not large, and a million of them add up far within a long. */
+  /** Below this size, a million amounts add up far within a long. */
   static final long MOST = 1L << 37;
 
   final Entrance entrance;

@@ -167,7 +167,7 @@ final class MemberStep {
     for (Transfer store = firstStore; store != null; store = store.next) {
       words[store.word] = frame.number(store.variable);
     }
-    choice = frame.overflowed() || frame.isLarge() ? REFUSED : choiceOf(line);
+    choice = frame.overflowed() || frame.isLarge(first) ? REFUSED : choiceOf(line);
     return choice;
   }
 

@@ -40,6 +40,12 @@ public final class Moves {
 
   private final Frame frame = new Frame();
 
+  /** See {@link Frame#setRacers}. */
+  public void setRacers(int most) {
+    frame.setRacers(most);
+    sums.frame.setRacers(most);
+  }
+
   /**
    * Steps some members' instances in place, and returns 0. A member with no part has a fresh
    * instance. If any of them has no move, this changes nothing, and returns those that have none.

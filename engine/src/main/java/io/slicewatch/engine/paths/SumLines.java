@@ -37,7 +37,7 @@ final class SumLines {
   private final BitSet adding = new BitSet();
 
   SumLines(Line[] lines) {
-    boolean isEach = true;
+    boolean isEach = !lines[0].limitsPlaces();
     for (Line line : lines) {
       Transition source = line.source();
       isEach &= Obstacles.ofLine(source) == null;
@@ -117,7 +117,7 @@ final class SumLines {
     };
   }
 
-  /** Whether an operand is one that is never {@linkplain Addends#MOST large} inside a box only. */
+  /** Whether an operand is a whole constant factor, or a constant or field that is added. */
   private static boolean isPlainOperand(Expr operand, Expr.Binary of) {
     return switch (of.operator()) {
       case MULTIPLY -> operand instanceof Expr.IntLiteral;

@@ -34,7 +34,7 @@ public final class Sums {
   private record Box(long[] start, long[] low, long[] high, long[] end) {}
 
   private final Map<Line, SumLines> formByFirstLine = new WeakHashMap<>();
-  private final Frame frame = new Frame();
+  final Frame frame = new Frame();
   private final List<Addends> all = new ArrayList<>();
   private final List<Total> totals = new ArrayList<>();
   private RowImage row = new RowImage();
@@ -180,7 +180,7 @@ public final class Sums {
       frame.setNumber(i, variables[i]);
     }
     Line line = frame.step(lines);
-    if (frame.overflowed() || frame.isLarge()) {
+    if (frame.overflowed() || frame.isLarge(lines[0])) {
       return -1;
     }
     return line == null ? 0 : form(lines).adds(line) ? line.number() + 1 : -1;

@@ -47,8 +47,7 @@ final class Commutation {
   private final Rule text;
 
   private final BitSet observers = new BitSet();
-  private final BitSet computingObservers = new BitSet();
-  private final BitSet computingSums = new BitSet();
+  private final BitSet computing = new BitSet();
   private final BitSet fieldless = new BitSet();
   private final BitSet timeReaders = new BitSet();
   private final BitSet steeredByTime = new BitSet();
@@ -80,7 +79,7 @@ final class Commutation {
         roughStates[trigger].set(state, isSum(trigger, state) && isRough(trigger, state));
         if (isSum(trigger, state)
             && lines(trigger, state).stream().anyMatch(Commutation::hasArithmetic)) {
-          computingSums.set(trigger);
+          computing.set(trigger);
         }
         if (isSteeredBy(Expr.Time.class, lines(trigger, state))) {
           steeredByTime.set(trigger);
@@ -89,8 +88,9 @@ final class Commutation {
       observers.set(
           trigger,
           lines.stream().allMatch(on -> on.target() == Line.STAY && on.assignments().isEmpty()));
-      computingObservers.set(
-          trigger, observers.get(trigger) && lines.stream().anyMatch(Commutation::hasArithmetic));
+      if (observers.get(trigger) && lines.stream().anyMatch(Commutation::hasArithmetic)) {
+        computing.set(trigger);
+      }
       fieldless.set(
           trigger, lines.stream().noneMatch(on -> Formulas.effectReads(on, Expr.FieldRef.class)));
       timeReaders.set(
@@ -166,20 +166,16 @@ final class Commutation {
    * Whether a trigger is an observer with arithmetic, which freezes an instance if it overflows.
    */
   boolean computes(int trigger) {
-    return computingObservers.get(trigger);
+    return observers.get(trigger) && computing.get(trigger);
   }
 
   /** Whether a trigger's orders may go untried, as an observer or a sum, though it can overflow. */
   boolean mayFreezeUntried(int trigger) {
-    return computingObservers.get(trigger) || computingSums.get(trigger);
+    return computing.get(trigger);
   }
 
   boolean mayFreezeUntried() {
-    return !computingObservers.isEmpty() || !computingSums.isEmpty();
-  }
-
-  boolean hasComputingSums() {
-    return !computingSums.isEmpty();
+    return !computing.isEmpty();
   }
 
   boolean hasWriters() {

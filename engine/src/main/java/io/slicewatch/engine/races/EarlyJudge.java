@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** Tells a reader that is ahead of the rows whether a failure has nothing to do with any race. */
 public final class EarlyJudge {
+  /** How many events from before the cut a step is taken to race with. */
+  private static final int UNSEEN = 1 << 20;
+
   private final Engine engine;
   private final Races races;
   private final int rule;
@@ -90,9 +93,7 @@ public final class EarlyJudge {
       SliceEvent event = events.get(i);
       trace = steps.reachAsRows(trace, event.timeNs());
       Scenario after = steps.asRows(trace, event);
-      if (steps.commutation.hasComputingSums()
-          && steps.isLarge(event, steps.met(trace))
-          && reachNs() > 0) {
+      if (steps.isLarge(event, steps.met(trace), 2L * events.size() + UNSEEN) && reachNs() > 0) {
         return false;
       } else if (after.hasFailed()) {
         // Sums from before the cut may race with this one, and are not shown.

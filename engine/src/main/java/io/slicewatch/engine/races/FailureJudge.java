@@ -93,11 +93,12 @@ final class FailureJudge {
 
   /** Notes that a binding may be frozen, if a step's racers may overflow in some order. */
   void weighLargeStep(RuleRaces races, Binding binding, VerdictId step, long timeNs) {
-    if (races.commutation().hasComputingSums() && !races.mayBeFrozen(binding, timeNs)) {
+    if (!races.mayBeFrozen(binding, timeNs)) {
       Slice slice = slice(races, binding);
       int index = find(slice, binding, timeNs, step::equals);
       InstanceState met = races.steps().met(races.steps().read(engine, binding));
-      if (index >= 0 && slice.margins.mayMeetOverflow(index, met)) {
+      Margins margins = slice.margins;
+      if (index >= 0 && margins.isLarge(index, met) && margins.mayMeetOverflow(index, met)) {
         races.freeze(binding, timeNs);
       }
     }
@@ -151,7 +152,7 @@ final class FailureJudge {
   /** See {@link RaceFacts#mayBeOvertaken}. */
   boolean mayBeOvertaken(RuleRaces races, Binding binding, long deadlineNs) {
     Margins margins = slice(races, binding).margins;
-    return margins.slice().stream()
+    return margins.slice.stream()
         .skip(margins.firstFrom(deadlineNs + 1))
         .takeWhile(event -> event.timeNs() - deadlineNs <= 2L * Protocol.MAX_ERROR_NS)
         .anyMatch(event ->
@@ -163,7 +164,7 @@ final class FailureJudge {
   long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
     Margins margins = slice(races, binding).margins;
     return margins
-        .slice()
+        .slice
         .subList(margins.firstFrom(timeNs - RACE_NS), margins.firstFrom(timeNs + 1))
         .stream()
         .filter(event -> !races.commutation().isObserver(event.trigger()))
@@ -177,11 +178,8 @@ final class FailureJudge {
     Slice slice = longSlices.get(key);
     if (slice == null) {
       List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
-      slice =
-          new Slice(
-              matches,
-              new Margins(
-                  races.steps(), races.storedTimes().mark(binding, slices.events(matches), cutNs)));
+      List<SliceEvent> events = races.storedTimes().mark(binding, slices.events(matches), cutNs);
+      slice = new Slice(matches, new Margins(races.steps(), events));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {

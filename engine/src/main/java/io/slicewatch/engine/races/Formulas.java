@@ -11,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognises the expressions of which running totals and their limits are made. */
@@ -53,7 +54,7 @@ final class Formulas {
    * inequality, and perhaps conditions on the event.
    */
   static boolean isThreshold(Expr guard) {
-    List<Expr> rest = conjuncts(guard).stream().filter(part -> !isOfEvent(part)).toList();
+    List<Expr> rest = conjuncts(guard).filter(part -> !isOfEvent(part)).toList();
     return rest.size() == 1
         && rest.getFirst() instanceof Binary comparison
         && INEQUALITIES.contains(comparison.operator())
@@ -63,21 +64,16 @@ final class Formulas {
 
   /** The part of a guard that is about the event alone, or null if there is none. */
   static @Nullable Expr conditionOnEvent(@Nullable Expr guard) {
-    return guard == null
-        ? null
-        : conjuncts(guard).stream()
-            .filter(Formulas::isOfEvent)
-            .reduce((left, right) -> new Binary(Operator.AND, left, right, FieldType.BOOL))
-            .orElse(null);
+    return conjuncts(guard)
+        .filter(Formulas::isOfEvent)
+        .reduce((left, right) -> new Binary(Operator.AND, left, right, FieldType.BOOL))
+        .orElse(null);
   }
 
-  private static List<Expr> conjuncts(Expr guard) {
-    if (guard instanceof Binary both && both.operator() == Operator.AND) {
-      List<Expr> all = new ArrayList<>(conjuncts(both.left()));
-      all.addAll(conjuncts(both.right()));
-      return all;
-    }
-    return List.of(guard);
+  private static Stream<Expr> conjuncts(@Nullable Expr guard) {
+    return guard instanceof Binary both && both.operator() == Operator.AND
+        ? Stream.concat(conjuncts(both.left()), conjuncts(both.right()))
+        : Stream.ofNullable(guard);
   }
 
   private static boolean isLinear(Expr expr) {

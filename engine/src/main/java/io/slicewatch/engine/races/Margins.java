@@ -76,7 +76,7 @@ final class Margins {
   private final ScenarioSteps steps;
   private final Frame frame;
   private final Variables declared;
-  private final List<SliceEvent> slice;
+  final List<SliceEvent> slice;
   private final Map<Added, Line[]> additions = new HashMap<>();
   private final long reachNs;
   private final BitSet triggers = new BitSet();
@@ -112,10 +112,6 @@ final class Margins {
       high = slice.get(middle).timeNs() < timeNs ? high : middle;
     }
     return low;
-  }
-
-  List<SliceEvent> slice() {
-    return slice;
   }
 
   /**
@@ -267,6 +263,14 @@ final class Margins {
     return !racers.isEmpty()
         && racers.add(index)
         && inSomeOrder(racers, index, met, _ -> false, _ -> frame.overflowed());
+  }
+
+  /** Whether a step is large, given how many events are near it. */
+  boolean isLarge(int index, InstanceState met) {
+    SliceEvent event = slice.get(index);
+    int end = firstFrom(event.span().lastNs() + reachNs);
+    IntStream around = IntStream.range(firstFrom(event.span().firstNs() - reachNs), end);
+    return steps.isLarge(event, met, around.filter(i -> isNear(i, event)).count());
   }
 
   /** The same for an instance's deadline. */
@@ -442,14 +446,8 @@ final class Margins {
   }
 
   private boolean addsSomething(int index, InstanceState met) {
-    if (steps.commutation.isSum(slice.get(index).trigger(), met.state())) {
-      for (long amount : amounts(index, met)) {
-        if (amount != 0) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return steps.commutation.isSum(slice.get(index).trigger(), met.state())
+        && !Arrays.equals(amounts(index, met), new long[declared.count()]);
   }
 
   /** A racer that has added its amounts may yet have to, and any other may have done so. */

@@ -103,6 +103,7 @@ public final class Races implements Lookahead, VerdictSink {
   private @Nullable KeyChains chains;
   private ChainKinds kinds = new ChainKinds(this::ofRule);
   private boolean hasSeenErrors;
+  private int mostRacers;
   private @Nullable VerdictId lastRacedSuspect;
   private Runnable whenApplied = () -> {};
 
@@ -128,11 +129,8 @@ public final class Races implements Lookahead, VerdictSink {
     long cutNs = engine.cutNs(rule);
     adjourned.remove(rule);
     tidy(races, cutNs);
-    AtomicBoolean mayRace =
-        new AtomicBoolean(
-            !races.isEmpty()
-                || races.storedTimes().isNeeded()
-                || races.commutation().isSteeredByTime());
+    boolean usesTime = races.storedTimes().isNeeded() || races.commutation().isSteeredByTime();
+    AtomicBoolean mayRace = new AtomicBoolean(!races.isEmpty() || usesTime);
     engine.scanDue(
         rule,
         cutNs,
@@ -152,6 +150,7 @@ public final class Races implements Lookahead, VerdictSink {
     }
     chains = chains != null ? chains : new KeyChains(new KeyLinks(engine));
     chains.link(around);
+    mostRacers = Math.max(mostRacers, around.size());
     Slices slices = new Slices(chains, engine.program(), engine.sources());
     RaceSearch search =
         new RaceSearch(engine, slices, rules, this::ofRule, new Stretch(cutNs, stopNs, horizonNs));
@@ -444,9 +443,12 @@ public final class Races implements Lookahead, VerdictSink {
     return true;
   }
 
-  /**
-   * Hears of a step with large numbers, named as its violation would be, before its row changes.
-   */
+  /** No more events than this race with a step. */
+  public int mostRacers() {
+    return mostRacers;
+  }
+
+  /** Hears of a large step, named as its violation would be, before its row changes. */
   public void weighLargeStep(int rule, Binding binding, VerdictId step, long timeNs) {
     if (hasSeenErrors && rule < judges.length && judges[rule] != null) {
       judges[rule].weighLargeStep(ofRule(rule), binding, step, timeNs);

@@ -114,8 +114,10 @@ final class ScenarioSteps {
     return frame.stepShifted(event.isLost() ? new Line[0] : lines, 0) == null && frame.overflowed();
   }
 
-  boolean isLarge(SliceEvent event, InstanceState met) {
-    return met.isLive() && (overflows(event, met) || frame.isLarge());
+  boolean isLarge(SliceEvent event, InstanceState met, long racers) {
+    frame.setRacers(racers);
+    return met.isLive()
+        && (overflows(event, met) || frame.isLarge(event.route().firstLines()[met.state()]));
   }
 
   /** Whether an event steps the instance at a level. */

@@ -48,7 +48,8 @@ final class EventLoop {
 
   /** Applies a block from one event on. A rule that is or becomes interrupted is passed over. */
   void apply(EventBlock block, int firstEvent, BitSet rules) {
-    stepper.startBlock(block);
+    stepper.startBlock(block, engine.races().mostRacers());
+    plain.frame.setRacers(engine.races().mostRacers());
     Matches matches = matched.matches;
     for (int event = firstEvent; event < block.size() && !interruptions.hasAll(rules); ) {
       long firstNs = block.timeNs(event);

@@ -91,7 +91,7 @@ final class MatchedBlock {
 
   /** Whether a step that was just {@linkplain #run run} has something to report on its numbers. */
   static boolean isExtreme(@Nullable Line first, Frame frame) {
-    return first != null && !first.isBare() && (frame.overflowed() || frame.isLarge());
+    return first != null && !first.isBare() && (frame.overflowed() || frame.isLarge(first));
   }
 
   /** Does what {@link Frame#step} does, for a match's event. A bare line leaves the frame alone. */

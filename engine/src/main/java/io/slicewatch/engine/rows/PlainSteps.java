@@ -18,7 +18,7 @@ final class PlainSteps {
   private final RowStore store;
   private final MatchedBlock matched;
   private final DecodedEvents events;
-  private final Frame frame = new Frame();
+  final Frame frame = new Frame();
   private final BoundKeys keys = new BoundKeys();
 
   PlainSteps(RowStore store, MatchedBlock matched) {

@@ -41,7 +41,8 @@ final class Stepper {
     this.parents = new ParentSteps(this, store, spiller, interruptions, frame);
   }
 
-  void startBlock(EventBlock events) {
+  void startBlock(EventBlock events, int mostRacers) {
+    frame.setRacers(mostRacers);
     block = events;
   }
 
@@ -219,7 +220,7 @@ final class Stepper {
   private @Nullable Line run(
       Table table, BoundKeys keys, @Nullable Route route, @Nullable Line first) {
     Line line = frame.step(first);
-    if (frame.isLarge() && !frame.overflowed() && route != null) {
+    if (route != null && !frame.overflowed() && frame.isLarge(first)) {
       reporter.setEvent(block, event);
       reporter.largeNumbers(keys.toBinding(table.mask), route);
     }

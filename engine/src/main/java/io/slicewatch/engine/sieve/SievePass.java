@@ -140,6 +140,7 @@ final class SievePass {
     families.forEach(terms -> handOverDue(terms, times));
     PassTerms terms = new PassTerms(rings.families(), sieve::terms, times.untilNs());
     IntList parents = new IntList();
+    rings.moves().setRacers(window.size);
     window.link(terms.summaries, terms.isParent, parents);
     handOverChildren(parents, terms);
     terms.narrow();

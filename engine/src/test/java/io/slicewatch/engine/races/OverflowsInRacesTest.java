@@ -171,6 +171,73 @@ final class OverflowsInRacesTest extends StampedScenarios {
         .containsExactly("suspect 2000");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "int, v * 1000000000000, 10000000, b, suspect",
+    "int, v * 1000000000000, 10000000, a, violation",
+    "int, v * 1000000000000, 9000000, b, violation",
+    "int, v * v, 4000000000, b, suspect",
+    "int, v * n, 10, b, suspect",
+    "int, v * n, 9, b, violation",
+    "decimal, v * 20000000.5, 50000, b, suspect",
+    "decimal, v * 0.0001 * 0.001, 1, b, suspect",
+    "decimal, v * 0.0001 * 0.001, 10, b, violation",
+    "int, round(100 / (v - 10)), 10, b, suspect",
+    "int, round(100 / (v - 10)), 9, b, violation"
+  })
+  void alsoIfAGuardMultipliesATotalThatItNeverMeets(
+      String type, String product, long amount, String source, String kind) {
+    emit(1000, 5, "a", "test", amount);
+    emit(1001, 5, "a", "test", -amount);
+    emit(1002, 5, source, "open", Long.MAX_VALUE / 9);
+    emit(2000, 5, "a", "use");
+
+    String rules = withSum("set v = v + n on open if " + product + " > 7 fail \"high\"");
+    assertThat(failures(rules.replace("v: int", "v: " + type))).endsWith(kind + " 2000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200000000, suspect", "100000000, violation"})
+  void alsoIfAGuardSquaresATotalOfManySums(long amount, String kind) {
+    for (int i = 0; i < 20; i++) {
+      emit(1000 + i, 50, "a", "test", amount);
+      emit(1000 + i, 50, "b", "test", -amount);
+    }
+    emit(1020, 50, "c", "open");
+    emit(2000, 5, "a", "use");
+
+    assertThat(failures(withSum("set v = v + n on open if v * v < 0 fail \"low\"")))
+        .endsWith(kind + " 2000");
+  }
+
+  @Test
+  void alsoIfAGuardDividesByATotalThatPassesZero() {
+    emit(0, 1, "a", "test", -1);
+    emit(1000, 5, "a", "test", 1);
+    emit(1001, 5, "a", "test", 1);
+    emit(1002, 5, "b", "open");
+    emit(2000, 5, "a", "use");
+
+    String guard = "round(100 / v) > 700 fail \"high\"";
+    assertThat(failures(withSum("set v = v + n on open if " + guard))).endsWith("suspect 2000");
+    assertThat(failures(withSum("set v = v + n on open if v != 0 and " + guard)))
+        .endsWith("violation 2000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, suspect", "9000, violation"})
+  void alsoIfItTakesAllOfManySmallSums(long amount, String kind) {
+    for (int i = 0; i < 1000; i++) {
+      emit(1000 + i, 1000, "a", "test", amount);
+      emit(1000 + i, 1000, "b", "test", -amount);
+    }
+    emit(5000, 5, "a", "use");
+
+    String limit = "if v * 1000000000000 > 9223372036854775806 set v = v + n fail \"high\"";
+    assertThat(failures(withSum(limit + " on test set v = v + n"), 100))
+        .containsExactly(kind + " 5000");
+  }
+
   @Test
   void soIsAFailureThatTwoSumsMayHaveOverflowedBefore() {
     emit(1000, 5, "a", "use");

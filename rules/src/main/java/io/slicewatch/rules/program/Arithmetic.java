@@ -14,9 +14,6 @@ public final class Arithmetic {
   /** No decimal brings an int of this size back under 10^12, and its millionths fit in a long. */
   private static final long LARGE_INT = 2_000_000_000_000L;
 
-  /** The largest decimal's millionths have so many bits. */
-  private static final int DECIMAL_BITS = 60;
-
   private Arithmetic() {}
 
   static long ofInts(Operator operator, long a, long b, Frame frame) {
@@ -30,17 +27,7 @@ public final class Arithmetic {
       result = a - b;
       frame.overflowed |= ((a ^ b) & (a ^ result)) < 0;
     }
-    frame.isLarge |= isLarge(a, b, result, Long.SIZE - 1);
     return result;
-  }
-
-  /**
-   * Whether a result is an eighth of 2^bits or more, or both operands are over 2^-22 of it. If no
-   * step of a running total is like that, then no other order of a million of them overflows.
-   */
-  static boolean isLarge(long a, long b, long result, int bits) {
-    return (result ^ result >> (Long.SIZE - 1)) >>> (bits - 3) != 0
-        || Math.min(Math.abs(a), Math.abs(b)) >>> (bits - 22) != 0;
   }
 
   /**
@@ -72,14 +59,12 @@ public final class Arithmetic {
       long left = typeOfA == FieldType.INT ? millionths(a) : a;
       long right = typeOfB == FieldType.INT ? millionths(b) : b;
       result = operator == Operator.ADD ? left + right : left - right;
-      frame.isLarge |= isLarge(left, right, 0, DECIMAL_BITS);
     } else if (typeOfA != typeOfB) {
       result = multiply(a, b, frame);
     } else {
       result = multiplyDecimals(a, b, frame);
     }
     frame.overflowed |= !Values.isDecimal(result);
-    frame.isLarge |= isLarge(0, 0, result, DECIMAL_BITS);
     return result;
   }
 

@@ -26,7 +26,6 @@ public final class Frame {
   final Text left = new Text();
   final Text right = new Text();
   boolean overflowed;
-  boolean isLarge;
 
   /** The event: its bytes from {@code start}, and its decoded fields from {@code firstCell}. */
   byte[] bytes = {};
@@ -39,6 +38,7 @@ public final class Frame {
   private long[] ownCells = {};
   private long timeNs;
   private long shiftNs;
+  private long racers = 1;
   private long deadlineNs;
   private String message = "";
 
@@ -137,7 +137,6 @@ public final class Frame {
 
   private @Nullable Line choose(@Nullable Line first) {
     overflowed = false;
-    isLarge = false;
     Line line = first;
     while (line != null && line.guard != null && line.guard.number(this) == 0 && !overflowed) {
       line = line.next;
@@ -195,11 +194,23 @@ public final class Frame {
     return overflowed;
   }
 
+  /** Says how many events at most, with its own, may race with each step that follows. */
+  public void setRacers(long most) {
+    racers = Math.max(1, most);
+  }
+
   /**
-   * Whether the last step had {@linkplain Arithmetic#isLarge large} numbers, so that the same steps
-   * in another order might overflow.
+   * Whether the last step, which tried the lines from {@code first} and did not overflow, had
+   * numbers over its rule's {@linkplain TotalLimits limits}. Unless some step has, no other order
+   * of racing sums overflows.
    */
-  public boolean isLarge() {
+  public boolean isLarge(@Nullable Line first) {
+    if (first == null || first.limit == null) {
+      return false;
+    }
+    boolean isLarge = first.limit.isPassed(this, racers);
+    // A value may be one that a guard kept the step from working out.
+    overflowed = false;
     return isLarge;
   }
 

@@ -38,6 +38,9 @@ public final class Line {
   /** The line to try if this one's guard does not hold. */
   @Nullable Line next;
 
+  /** On the first of an event's lines, what makes a step {@linkplain Frame#isLarge large}. */
+  @Nullable ValueLimit limit;
+
   private final Transition source;
   private final int state;
   private final int number;
@@ -147,6 +150,11 @@ public final class Line {
   /** Whether it is simple, and has no guard and no {@code set}, so that it needs no frame. */
   public boolean isBare() {
     return isBare;
+  }
+
+  /** Whether a step that tries this line first may be large because of a decimal's places. */
+  public boolean limitsPlaces() {
+    return limit != null && limit.limitsPlaces();
   }
 
   /** The deadline after a simple line's arrow. */

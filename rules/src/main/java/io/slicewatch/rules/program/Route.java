@@ -95,6 +95,7 @@ public final class Route {
 
   private static Line[][] compile(RuleVersion rule, Trigger trigger, EventType type) {
     Line[][] table = new Line[rule.stateCount()][];
+    TotalLimits limits = new TotalLimits(rule.rule());
     for (int state = 0; state < table.length; state++) {
       List<Transition> written = rule.rule().states().get(state).on();
       List<Line> lines = new ArrayList<>();
@@ -104,6 +105,10 @@ public final class Route {
         }
       }
       table[state] = lines.toArray(NO_LINES);
+      if (!lines.isEmpty()) {
+        lines.getFirst().limit =
+            limits.of(lines.stream().map(Line::source).toList(), type.schema());
+      }
     }
     return table;
   }
