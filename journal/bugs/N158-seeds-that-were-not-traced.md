@@ -43,4 +43,5 @@ Of 3,000 new seeds from 120000000, 2,998 passed. 120000982 had a guess of the ti
 Seed 122000925, among 1,200 more, left such a suspect too. All three are in `seeds.csv`.
 
 Of 400 new seeds from 150000000, at `e26fe77`, 399 passed. 150000104 leaves a race's suspect where every order fails, with bounds of 105 ms. It was not traced, and is in `seeds.csv`.
-With the sieve on, 399 of 400 from 151000000 passed. 151000390 has a scout's violation and a suspect under a `clock` gap for one step, which reads like [V23](V23-violation-or-suspect-by-chance.md). It passes with the sieve off, and was not traced either.
+With the sieve on, 399 of 400 from 151000000 passed. 151000390 has a scout's violation and a suspect under a `clock` gap for one step. The sieve is not at fault. With it the seed has another history, in which the suspended source has one more hold of that key,
+whose bound of 1 s spans the deadline. An engine with no sieve makes the same suspect of those three events and that gap. It is the first case that [V23](V23-violation-or-suspect-by-chance.md) leaves.

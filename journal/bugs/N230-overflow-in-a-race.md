@@ -37,6 +37,25 @@ Being large costs time, and by itself no doubt. A failure gets the same test, si
 
 **What failed.** My first test moved each total by twice all the racing amounts. That counted an event's own amount again, and `EveryTruthPropertyTest` found two needless suspects.
 
-**Limit.** Small steps are not looked at. To overflow, over a million of them must race in one binding, or a guard must multiply their total by as much. [The semantics](../../docs/semantics.md#where-races-are-not-exact) says so.
-
 **Tests.** `OverflowsInRacesTest.soAreLaterFailuresIfATotalOverflowsOnlyInAnotherOrder`, which was the known bug, and the four after it.
+
+## Small steps that overflow together, or in a guard
+
+That test of a large step was on each operation alone. It missed a guard that multiplies a total (`v * 1000000000000`, with amounts of ten million that cancel in the trace), a product with too many places,
+a divisor that passes zero among more than 8 sums, and over a million small sums. Each gave a false violation.
+
+**Fix.** `TotalLimits` works out from the rule's text the largest size at which all arithmetic on its totals fits, even if each is three times that. A step is large if a total or an operand is over that size, or if its
+amount times the events that race with it is over twice that. The short cuts take the events of their whole window for the racers, and `Margins` counts them exactly, so twins agree. A test that divides by a total is always
+large, and may overflow if the divisor has both signs among the corners. The arithmetic no longer keeps a flag, so a rule with no total pays nothing.
+
+| Option | Why not |
+|---|---|
+| One limit for any number of racers | For 2^31 of them, a decimal amount of 230 would be large |
+| Calling over four million racers a crowd | A gap is taken to hold no overflow, so that would only move the hole |
+| Every step whose guard multiplies is large | `refunds > 0.2 * sales` is common, and a large step costs a step for each racer |
+
+**A wrong guess.** I expected `v * v` and divisions to fail among a few sums too. They did not: those races are replayed.
+
+**It errs towards doubt** where a guard such as `v != 0` protects a divisor that takes both signs in one race.
+
+**Tests.** The three `alsoIfAGuard` tests, and `alsoIfItTakesAllOfManySmallSums`, in which it takes over 900 of 1,000 sums. No test has a million, and no constant in the code does either.

@@ -511,6 +511,7 @@ final class Margins {
       Box box,
       Predicate<@Nullable Line> outcome) {
     int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
+    long signs = 0;
     for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
       long[] at = Arrays.copyOf(shift, box.low.length);
       for (int i = 0, total = 0; i < at.length; i++) {
@@ -519,11 +520,14 @@ final class Margins {
                 ? box.high[i]
                 : box.low[i];
       }
+      frame.takeDivisorSigns();
       if (outcome.test(line(event, met, at, 0))) {
         return true;
       }
+      signs |= frame.takeDivisorSigns();
     }
-    return totals > MOST_TOTALS && outcome.test(null);
+    boolean mayDivideByZero = (signs & signs >>> 1 & 0x5555_5555_5555_5555L) != 0;
+    return mayDivideByZero || (totals > MOST_TOTALS && outcome.test(null));
   }
 
   private static boolean fails(@Nullable Line line) {

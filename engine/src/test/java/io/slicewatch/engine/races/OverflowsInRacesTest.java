@@ -210,18 +210,19 @@ final class OverflowsInRacesTest extends StampedScenarios {
         .endsWith(kind + " 2000");
   }
 
-  @Test
-  void alsoIfAGuardDividesByATotalThatPassesZero() {
-    emit(0, 1, "a", "test", -1);
-    emit(1000, 5, "a", "test", 1);
-    emit(1001, 5, "a", "test", 1);
-    emit(1002, 5, "b", "open");
+  @ParameterizedTest
+  @CsvSource({"5, true, suspect", "5, v + 1 > 0, violation", "25, true, violation"})
+  void alsoIfAGuardDividesByATotalThatMayPassZero(long start, String guard, String kind) {
+    emit(0, 1, "a", "test", start);
+    for (int i = 0; i < 20; i++) {
+      emit(1000 + i, 50, "a", "test", 1);
+      emit(1000 + i, 50, "b", "test", -1);
+    }
+    emit(1020, 50, "c", "open");
     emit(2000, 5, "a", "use");
 
-    String guard = "round(100 / v) > 700 fail \"high\"";
-    assertThat(failures(withSum("set v = v + n on open if " + guard))).endsWith("suspect 2000");
-    assertThat(failures(withSum("set v = v + n on open if v != 0 and " + guard)))
-        .endsWith("violation 2000");
+    String lines = "set v = v + n on open if %s and round(100 / (v + 1)) > 700 fail \"high\"";
+    assertThat(failures(withSum(lines.replace("%s", guard)))).endsWith(kind + " 2000");
   }
 
   @ParameterizedTest

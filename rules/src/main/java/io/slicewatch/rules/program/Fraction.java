@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -53,7 +54,12 @@ public final class Fraction {
    * @param inputs the values of {@link #inputs}, in the same units
    */
   public static OptionalLong round(Expr.Round round, long[] inputs) {
-    Fraction exact = of(round.operand(), LongStream.of(inputs).iterator());
+    return round(round, inputs, _ -> {});
+  }
+
+  /** Does the same, and reports the sign of each divisor. */
+  static OptionalLong round(Expr.Round round, long[] inputs, IntConsumer signs) {
+    Fraction exact = of(round.operand(), LongStream.of(inputs).iterator(), signs);
     if (exact.denominator.signum() == 0) {
       return OptionalLong.empty();
     }
@@ -69,18 +75,21 @@ public final class Fraction {
     return fits ? OptionalLong.of(units.longValue()) : OptionalLong.empty();
   }
 
-  private static Fraction of(Expr expr, PrimitiveIterator.OfLong inputs) {
+  private static Fraction of(Expr expr, PrimitiveIterator.OfLong inputs, IntConsumer signs) {
     return switch (expr) {
-      case Expr.Abs abs -> of(abs.operand(), inputs).abs();
-      case Expr.Negate negate -> of(negate.operand(), inputs).negate();
+      case Expr.Abs abs -> of(abs.operand(), inputs, signs).abs();
+      case Expr.Negate negate -> of(negate.operand(), inputs, signs).negate();
       case Expr.Binary binary -> {
-        Fraction left = of(binary.left(), inputs);
-        Fraction right = of(binary.right(), inputs);
+        Fraction left = of(binary.left(), inputs, signs);
+        Fraction right = of(binary.right(), inputs, signs);
         yield switch (binary.operator()) {
           case ADD -> left.plus(right);
           case SUBTRACT -> left.plus(right.negate());
           case MULTIPLY -> left.times(right);
-          case DIVIDE -> left.times(right.inverse());
+          case DIVIDE -> {
+signs.accept(right.numerator.signum() * right.denominator.signum());
+yield left.times(right.inverse());
+}
           default -> throw new IllegalArgumentException(binary.operator() + " gives no number");
         };
       }

@@ -39,6 +39,10 @@ public final class Frame {
   private long timeNs;
   private long shiftNs;
   private long racers = 1;
+  private int divisors;
+
+    private long divisorSigns;
+
   private long deadlineNs;
   private String message = "";
 
@@ -212,6 +216,18 @@ public final class Frame {
     // A value may be one that a guard kept the step from working out.
     overflowed = false;
     return isLarge;
+  }
+
+  void noteDivisor(int sign) {
+    divisorSigns |= (sign < 0 ? 2L : 1L) << (2 * divisors++);
+  }
+
+  /** Returns two bits for each division since the last call: 2 for a negative divisor, or 1. */
+  public long takeDivisorSigns() {
+    long taken = divisorSigns;
+    divisorSigns = 0;
+    divisors = 0;
+    return taken;
   }
 
   /** The message of the last line taken, if it fails. */

@@ -225,7 +225,7 @@ final class Node {
       for (int i = 0; i < inputs.length; i++) {
         inputs[i] = rounded.inputs.get(i).number(frame);
       }
-      OptionalLong result = Fraction.round(rounded.round, inputs);
+      OptionalLong result = Fraction.round(rounded.round, inputs, frame::noteDivisor);
       frame.overflowed |= result.isEmpty();
       return result.orElse(0);
     }

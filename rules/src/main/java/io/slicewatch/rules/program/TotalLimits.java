@@ -71,6 +71,11 @@ final class TotalLimits {
     if (!totals.isEmpty()) {
       allFit(lines, each -> byValue.computeIfAbsent(each.value, _ -> new ArrayList<>()).add(each));
     }
+    if (lines.stream().allMatch(on -> on.target() == Line.STAY && on.assignments().isEmpty())
+        && lines.stream().anyMatch(this::dividesByTotal)) {
+      // No size keeps a divisor from passing 0. A step that changes its instance is replayed.
+      return new ValueLimit(Node.compile(new Expr.IntLiteral(0), event), 0, false, 1, null);
+    }
     ValueLimit first = null;
     for (List<Limit> limits : byValue.values()) {
       Expr value = limits.getFirst().value;
@@ -169,6 +174,16 @@ final class TotalLimits {
     boolean fits = result < limit(both.type()) && digits <= Values.DECIMAL_PLACES;
     return new Extent(
         result, digits, left.fits && right.fits && (fits || isExact || both.saturates()));
+  }
+
+  private boolean dividesByTotal(Transition line) {
+    List<Expr> parts = new ArrayList<>();
+    line.forEachExpr(parts::add);
+    return parts.stream()
+        .anyMatch(part ->
+            part instanceof Expr.Binary both
+                && both.operator() == Operator.DIVIDE
+                && readsTotal(both.right()));
   }
 
   private boolean readsTotal(Expr number) {
