@@ -20,6 +20,15 @@ The last won. A window's content depends on the trace alone, never on the rule's
 - A lost event may have entered a window. That leaves a violation standing only where more events can only make it worse.
 - `at most N` keeps its ring of timestamps in the row up to 256, so such rules still get every analysis.
 
+## Needless suspects
+
+At first the simulator demanded no violation of a rule with windows, since a range is wider than what the orders give. A rule that
+said suspect every time would have passed. It now excuses a failure only where an event that could be in the window was lost, races with the step,
+or lies within the bounds of the far end. In a rule with no instances it goes on demanding violations once a lost event is out of reach.
+
+4 of the first 250 seeds then failed, all for one cause. If a window could decide any `set` or arrow of a rule, every step with an open range put the
+instance in doubt, often for ever, though that step's own lines could only fail. Now only an event whose own lines a window steers does so.
+
 ## Cost
 
 Processor time for an event, in one engine with no sieve, at a million events a second of trace time and in blocks of 1,024.

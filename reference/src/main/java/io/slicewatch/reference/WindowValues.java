@@ -1,5 +1,8 @@
 package io.slicewatch.reference;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Window;
@@ -25,8 +28,9 @@ final class WindowValues {
     entries.addAll(other.entries);
   }
 
-  List<?> state() {
-    return List.copyOf(entries);
+  /** The order in which events entered makes no difference to any later value. */
+  Map<?, Long> state() {
+    return entries.stream().collect(groupingBy(entry -> entry, counting()));
   }
 
   /** Enters an event in its windows, and returns its fields with the values of all windows. */

@@ -177,7 +177,7 @@ final class RuleWindows {
     StepRanges ranges = new StepRanges(plan(step.timeNs), step);
     // A late event may have been in the windows of steps that have been taken.
     boolean isInDoubt =
-        step.isDropped ? isLate && step.mayHaveEntered != 0 : !ranges.isSettled(false);
+        step.isDropped ? isLate && step.mayHaveEntered != 0 : ranges.leavesInstanceOpen();
     if (isInDoubt || ranges.mayWrite()) {
       if (!owner.isInRunAt(step.timeNs, plan)) {
         owner.runFromNs = step.timeNs;

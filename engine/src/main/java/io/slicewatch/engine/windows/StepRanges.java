@@ -28,6 +28,7 @@ final class StepRanges {
   private final Reckoner reckoner;
   private final Value[] variables;
   private final Map<String, Value> fields;
+  private boolean mayOverflow;
 
   StepRanges(WindowPlan plan, WindowStep step) {
     this.plan = plan;
@@ -58,7 +59,14 @@ final class StepRanges {
         || holdsThroughout(hasGap, true);
   }
 
-  /** Whether the step may change an instance in some state. Ask this once it {@link #isSettled}. */
+  /** Whether the ranges leave open what the step does to an instance, and not only if it fails. */
+  boolean leavesInstanceOpen() {
+    return !isSettled(false) && (mayOverflow || plan.steers(step.route.trigger()));
+  }
+
+  /**
+   * Whether the step may change an instance in some state, unless it {@link #leavesInstanceOpen}.
+   */
   boolean mayWrite() {
     return plan.lines(step.route.trigger()).stream()
         .anyMatch(line -> WindowPlan.writes(line) && mayHold(line.guard()));
@@ -79,6 +87,7 @@ final class StepRanges {
         inexact.add(window);
       }
       if (window.kind() == Window.Kind.SUM && !range.second().isExact()) {
+        mayOverflow = weighsEach;
         return false;
       }
     }

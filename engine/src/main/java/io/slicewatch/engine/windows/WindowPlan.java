@@ -59,6 +59,7 @@ public final class WindowPlan {
   private final Rule rule;
   private final List<List<Transition>> linesByTrigger;
   private final BitSet readers = new BitSet();
+  private final BitSet steered = new BitSet();
   private final Map<Route, List<@Nullable Intake>> intakes = new HashMap<>();
 
   /** Takes a version as it is at some time, which leaves out the edits that are still to come. */
@@ -74,17 +75,10 @@ public final class WindowPlan {
             .toList();
     for (int trigger = 0; trigger < linesByTrigger.size(); trigger++) {
       readers.set(trigger, lines(trigger).stream().anyMatch(this::readsWindow));
+      steered.set(trigger, writesAfterReading(rule.triggers().get(trigger)));
     }
-    this.keepsInstances =
-        rule.states().stream().flatMap(state -> state.on().stream()).anyMatch(WindowPlan::writes);
-    this.steers =
-        rule.states().stream()
-            .anyMatch(state ->
-                rule.triggers().stream()
-                    .anyMatch(trigger ->
-                        lines(state, trigger)
-                            .dropWhile(line -> !readsWindow(line))
-                            .anyMatch(WindowPlan::writes)));
+    this.keepsInstances = !rule.openingTriggers().isEmpty();
+    this.steers = keepsInstances && !steered.isEmpty();
     this.countsLikeEvents =
         windows.size() == 1
             && windows.getFirst().kind() == Window.Kind.COUNT
@@ -113,6 +107,19 @@ public final class WindowPlan {
   /** A trigger's lines in all states, with the rule's edits. */
   List<Transition> lines(int trigger) {
     return linesByTrigger.get(trigger);
+  }
+
+  /** Whether a window's value can decide what a trigger's step does to an instance. */
+  boolean steers(int trigger) {
+    return steered.get(trigger);
+  }
+
+  private boolean writesAfterReading(Trigger trigger) {
+    return rule.states().stream()
+        .anyMatch(state ->
+            lines(state, trigger)
+                .dropWhile(line -> !readsWindow(line))
+                .anyMatch(WindowPlan::writes));
   }
 
   boolean readsWindow(int trigger) {

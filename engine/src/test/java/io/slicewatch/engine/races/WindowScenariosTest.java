@@ -139,6 +139,22 @@ class WindowScenariosTest extends StampedScenarios {
   }
 
   @Test
+  void aStepThatOnlyFailsLeavesNoDoubtInARuleThatWindowsSteer() {
+    emit(1000, 2, "x", "a", 150);
+    emit(4999, 2, "y", "a", 51);
+    emit(5500, 2, "y", "a", 150);
+    String rule =
+        """
+        rule r per k {
+          var seen: int = 0
+          window w = sum(a.n) in any 4s
+          state start { on a if w > 200 fail "too much" on b set seen = w }
+        }
+        """;
+    assertThat(failures(EVENTS + rule)).containsExactly("suspect 4999", "violation 5500");
+  }
+
+  @Test
   void aLateAmountWithdrawsAViolationAndALateCountDoesNot() {
     IntStream.of(1000, 1100, 1200).forEach(ms -> emit(ms, 0, "x", "a", 100));
     emit(9000, 0, "new", "a");

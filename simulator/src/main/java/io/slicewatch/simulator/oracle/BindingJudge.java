@@ -177,15 +177,15 @@ final class BindingJudge {
    */
   void checkConclusive(
       RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs, List<TrueEvent> late) {
-    long doubtedNs = Math.min(Math.min(lossNs, lateNs), gaps.lastingFromNs());
+    long doubtedNs = Math.min(lateNs, gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
-      // Bounds make a window's value a range, which is wider than what the orders give.
-      if (version.knowsItsPast && version.rule.windows().isEmpty()) {
+      if (version.knowsItsPast) {
         long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
-        Races.certainFailures(version, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))
+        Races.certainFailures(
+                version, binding, seen, lossNs, Math.min(beforeNs, scale.toTrueTime(untilNs)))
             .stream()
             .map(this::around)
             // A rule that is removed forgets what a gap still holds back.

@@ -34,14 +34,10 @@ final class Races {
   private static final int MOST_WORLDS = 200;
 
   /** An event in one of the ways in which it reaches the rule. */
-  private record Move(TrueEvent event, Trigger trigger) {
-    List<Object> name() {
-      return List.of(event.emission().serial(), trigger);
-    }
-  }
+  private record Move(TrueEvent event, Trigger trigger) {}
 
-  /** A failing step, with the name of its move, which is empty for a deadline. */
-  private record Failure(List<Object> move, long timeNs) {}
+  /** A failing step, with its move, which is null for a deadline. */
+  private record Failure(@Nullable Move move, long timeNs) {}
 
   /**
    * Where some orders lead.
@@ -65,6 +61,7 @@ final class Races {
 
   private final Map<String, String> binding;
   private final boolean readsTime;
+  private final UnsureWindows windows;
   private final List<Long> certainNs = new ArrayList<>();
   private Collection<World> worlds;
 
@@ -79,7 +76,8 @@ final class Races {
   private boolean timerRaced;
   private boolean tooCloseToCall;
 
-  private Races(Version version, Map<String, String> binding) {
+  private Races(Version version, Map<String, String> binding, UnsureWindows windows) {
+    this.windows = windows;
     this.binding = binding;
     this.readsTime = version.readsTime();
     this.worlds =
@@ -93,10 +91,21 @@ final class Races {
 
   /**
    * The times of the binding's failures that must be violations, of those certainly before a time.
+   *
+   * @param lossNs when the slice first lost an event
    */
   static List<Long> certainFailures(
-      Version version, Map<String, String> binding, List<TrueEvent> slice, long beforeNs) {
-    Races races = new Races(version, binding);
+      Version version,
+      Map<String, String> binding,
+      List<TrueEvent> slice,
+      long lossNs,
+      long untilNs) {
+    UnsureWindows windows = new UnsureWindows(version.rule, binding, slice);
+    long beforeNs =
+        windows.areAllThatIsKept()
+            ? untilNs
+            : Math.min(untilNs, Math.min(lossNs, windows.firstSteeredNs()));
+    Races races = new Races(version, binding, windows);
     for (List<TrueEvent> group : groups(slice)) {
       races.fireTimersBefore(Math.min(beforeNs, earliestNs(group)));
       if (latestNs(group) >= beforeNs || !races.tryOrders(group)) {
@@ -182,6 +191,7 @@ final class Races {
     if (group.size() == 2
         && fromOneWorld
         && !timerRaced
+        && events.stream().noneMatch(this::isExcused)
         && certainNs.size() == certainBefore
         && worlds.stream().allMatch(world -> world.leastFailed > 0)) {
       certainNs.add(events.getLast().timeNs());
@@ -285,7 +295,7 @@ final class Races {
     Set<Failure> failures = new HashSet<>(world.failures);
     for (Finding finding : next.findings()) {
       if (finding.isViolation() && finding.binding().equals(binding)) {
-        failures.add(new Failure(move == null ? List.of() : move.name(), finding.timeNs()));
+        failures.add(new Failure(move, finding.timeNs()));
       }
     }
     return failures;
@@ -295,7 +305,9 @@ final class Races {
   private void takeCertainFailures(boolean demanded) {
     Set<Failure> certain = worlds.stream().reduce(World::merge).orElseThrow().failures;
     if (demanded) {
-      certain.forEach(failure -> certainNs.add(failure.timeNs));
+      certain.stream()
+          .filter(failure -> !isExcused(failure))
+          .forEach(failure -> certainNs.add(failure.timeNs));
     }
     List<World> rest = new ArrayList<>();
     for (World world : worlds) {
@@ -304,6 +316,16 @@ final class Races {
       rest.add(new World(world.applied, world.interpreter, own, world.leastFailed));
     }
     worlds = rest;
+  }
+
+  private boolean isExcused(Failure failure) {
+    return failure.move != null
+        ? isExcused(failure.move.event)
+        : windows.excuses(null, failure.timeNs - marginNs, failure.timeNs + marginNs);
+  }
+
+  private boolean isExcused(TrueEvent step) {
+    return !step.isAccepted() || windows.excuses(step, step.earliestNs(), step.latestNs());
   }
 
   private static Collection<World> merged(List<World> worlds) {

@@ -47,7 +47,7 @@ final class RuleHistory {
       List<Expr> parts = new ArrayList<>();
       rule.states()
           .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
-      return !rule.windows().isEmpty() || parts.stream().anyMatch(Expr.Time.class::isInstance);
+      return parts.stream().anyMatch(Expr.Time.class::isInstance);
     }
 
     /** Tells an interpreter of this version what becomes of it. */
@@ -81,6 +81,7 @@ final class RuleHistory {
     return versions.stream()
         .anyMatch(version ->
             version.readsTime()
+                || !version.rule.windows().isEmpty()
                 || version.rule.states().stream()
                     .anyMatch(state -> state.deadline() instanceof Deadline.At));
   }

@@ -1,0 +1,124 @@
+package io.slicewatch.simulator.oracle;
+
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the steps of one slice at which a window's value may be a range: an event that could be in
+ * it was lost, races with the step, or lies within the bounds of its far end. Only there may a
+ * failure of every order be a suspect, since a range is wider than what the orders give.
+ */
+final class UnsureWindows {
+  private final Rule rule;
+  private final Map<String, String> binding;
+  private final List<TrueEvent> slice;
+  private final List<TrueEvent> readers = new ArrayList<>();
+  private final List<TrueEvent> unsure = new ArrayList<>();
+
+  UnsureWindows(Rule rule, Map<String, String> binding, List<TrueEvent> slice) {
+    this.rule = rule;
+    this.binding = binding;
+    this.slice = slice;
+    for (int step = 0; step < slice.size() && !rule.windows().isEmpty(); step++) {
+      if (linesFromFirstRead(slice.get(step)).findAny().isPresent()) {
+        readers.add(slice.get(step));
+        if (isUnsure(step)) {
+          unsure.add(slice.get(step));
+        }
+      }
+    }
+  }
+
+  /** Whether the rule remembers nothing but its windows, so that doubt ends with their reach. */
+  boolean areAllThatIsKept() {
+    return !rule.windows().isEmpty()
+        && rule.states().stream()
+            .flatMap(state -> state.on().stream())
+            .noneMatch(UnsureWindows::writes);
+  }
+
+  /** The earliest time at which a range can have decided what became of the instance. */
+  long firstSteeredNs() {
+    return unsure.stream()
+        .filter(event -> linesFromFirstRead(event).anyMatch(UnsureWindows::writes))
+        .mapToLong(TrueEvent::earliestNs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Whether a failure may be a suspect, because its step is unsure or, if the rule has instances,
+   * races with a later one that reads a window.
+   *
+   * @param step null for a deadline
+   * @param latestNs the last moment at which it may have come
+   */
+  boolean excuses(@Nullable TrueEvent step, long earliestNs, long latestNs) {
+    return unsure.contains(step)
+        || (!areAllThatIsKept()
+            && readers.stream()
+                .filter(other -> other.earliestNs() < latestNs && earliestNs < other.latestNs())
+                .anyMatch(
+                    other -> step == null || race(slice.indexOf(step), slice.indexOf(other))));
+  }
+
+  private boolean isUnsure(int step) {
+    TrueEvent reader = slice.get(step);
+    for (Window window : rule.windows()) {
+      for (int other = 0; other < slice.size(); other++) {
+        TrueEvent event = slice.get(other);
+        boolean mayBeInside =
+            event.latestNs() >= reader.earliestNs() - window.durationNs()
+                && event.earliestNs() <= reader.latestNs();
+        if (other != step
+            && mayBeInside
+            && window.feeds().stream().anyMatch(feed -> reaches(event, feed.trigger()))
+            && (!event.isAccepted()
+                || race(step, other)
+                || event.earliestNs() < reader.latestNs() - window.durationNs())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean race(int one, int other) {
+    return !slice.get(Math.min(one, other)).plainlyPrecedes(slice.get(Math.max(one, other)));
+  }
+
+  private boolean reaches(TrueEvent event, Trigger trigger) {
+    return trigger.event().equals(event.emission().type())
+        && event.at(0).binding(trigger).equals(binding);
+  }
+
+  /** In each state, an event's lines from the first that reads a window on. */
+  private Stream<Transition> linesFromFirstRead(TrueEvent event) {
+    return rule.triggers().stream()
+        .filter(trigger -> reaches(event, trigger))
+        .flatMap(trigger ->
+            rule.states().stream()
+                .flatMap(state ->
+                    state.on().stream()
+                        .filter(line -> line.triggers().contains(trigger))
+                        .dropWhile(line -> !readsWindow(line))));
+  }
+
+  private boolean readsWindow(Transition line) {
+    return rule.windows().stream()
+        .anyMatch(window ->
+            window.isReadIn(line.guard())
+                || line.assignments().stream().anyMatch(set -> window.isReadIn(set.value())));
+  }
+
+  private static boolean writes(Transition line) {
+    return line.target() != Transition.STAY || !line.assignments().isEmpty();
+  }
+}
