@@ -19,5 +19,8 @@ one whose files do not say whose they are: checkpoints are numbered alike in eve
 
 Only the first map that was found used to count. A node now refuses a `state/` with maps of two clusters, which copying one folder over another can leave. The same test has that case.
 
-**Left.** Logs and checkpoints carry no cluster ID. If an operator copies another cluster's `state/log` or `state/shard` beside this one's map, they pass for its own. No command, fault or documented step does that.
-It could be known, by an ID in every segment and checkpoint. That was not built.
+**Logs and checkpoints** had no cluster ID at first, so another cluster's `state/log` or `state/shard`, copied beside this one's map, passed for its own. Now each segment's `opening` and each
+checkpoint's header has the ID, and the node refuses to start and names the file. The same test has both cases, and failed before. Both records are CBOR by name, so no format is raised.
+
+A marker file in each folder was rejected: one checkpoint that is copied alone would pass it. Files that release 0.1.0 wrote have no ID, and open as before. Nothing in them says whose they are, and they go with the next checkpoint and trim.
+A segment that a node only copied has no `opening`, but its name has 32 random bits that the map must match.

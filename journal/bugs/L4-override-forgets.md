@@ -23,6 +23,13 @@ syncs an `opening` with the segment's start. After a restart, an entry past that
 **Left.** An override can only use what the remaining nodes have. A rule or a revocation that none of them had heard of is lost with the voters. No design can know of a decision whose every copy is gone.
 Waiting for every node before answering would let any node that is down stop a revocation. So [operations](../../docs/operations.md) says to repeat recent changes after an override.
 
-A segment is put back only if the
-map has the one before it, and still names its node as a holder or a spare.
-So the remaining nodes must have stored the map of the failover before, or of the choice of that spare. If none has, the segment's events can be lost. That could be known from its `opening`, and was not built.
+## Segments that no stored map led to
+
+`ForgottenSegments` put a segment back only if the map had the one before it, and still named its node. Otherwise the node deleted it. It also ran only after a restart, and raced with any other seal.
+
+It is gone. The override itself now asks every node for the segments that it has served and that its map lacks (`ServedSegment`), and starts from a map that has them. Nothing can race with that, and no node has swept its files yet.
+An `opening` holds the log's whole chain and its members, so the segments between need not be known. The first one of a log holds the whole map, which covers a lane that no remaining node had stored.
+
+Letting each log put its chain back later was rejected: by then the map's open segment may be a newer one, with accepted events, and a chain forgets the trimmed segments that would tell.
+
+Two more cases of `OverrideAfterFailoverTest` take back every write of a map since before the moves. Both failed before. An `opening` is about a kilobyte larger.

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.io.File;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -436,6 +437,7 @@ class UpAndNodeTest {
     Path old = folder.resolve("old");
     Process oldUp = start("up", "--nodes", "2", "--data", old.toString(), "--port", "" + port);
     assertThat(oldUp.inputReader().readLine()).startsWith("ready");
+    eventually(() -> hasCheckpoint(old.resolve("node-1/state/shard").toFile()), has -> has);
     stop();
     Path fresh = folder.resolve("new");
     Process up = start("up", "--nodes", "2", "--data", fresh.toString(), "--port", "" + port);
@@ -458,6 +460,22 @@ class UpAndNodeTest {
       }
     }
     assertRefused(slicewatch("node", "--data", stray, strayPort), "more than one cluster");
+
+    Path own = fresh.resolve("node-1");
+    stop();
+    for (String part : List.of("state/log", "state/shard")) {
+      Path copied = Files.createDirectories(own.resolve(part));
+      Files.move(copied, folder.resolve("aside"));
+      Files.move(Path.of(stray, part), copied);
+      assertRefused(slicewatch("node", "--data", own.toString()), "more than one cluster, such as " + copied);
+      Files.move(copied, Path.of(stray, part));
+      Files.move(folder.resolve("aside"), copied);
+    }
+  }
+
+  private static boolean hasCheckpoint(File path) {
+    File[] inside = path.listFiles();
+    return inside == null ? path.length() > Long.BYTES : Stream.of(inside).anyMatch(UpAndNodeTest::hasCheckpoint);
   }
 
   private static void assertRefused(Processes.Ended ended, String why) {

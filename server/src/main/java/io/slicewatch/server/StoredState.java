@@ -1,5 +1,8 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.shard.StateHeader;
+import io.slicewatch.cluster.log.Opening;
+import java.io.InputStream;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.lane.UnloggedPosts;
@@ -22,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null if there are no files, or none that says
  */
 public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) {
-  /** Also refuses the small files of a newer release, before the node writes anything. */
+  private static final int CHECKPOINT_START_BYTES = 1 << 16;
+
+/** Also refuses the small files of a newer release, before the node writes anything. */
   public static StoredState of(DataFolder folder) throws IOException {
     Path state = folder.state();
     for (String name : List.of(ClockMemory.PATH, UnloggedPosts.PATH, UnreadyPosts.PATH)) {
@@ -30,17 +35,31 @@ public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) 
         StoredRecords.checkFormat(Files.readAllBytes(state.resolve(name)));
       }
     }
-    List<Path> maps = filesUnder(state.resolve(Consensus.FOLDER), Long.MAX_VALUE);
     Long clusterId = null;
-    for (Path file : maps) {
-      Long ofFile = Consensus.clusterOf(Files.readAllBytes(file));
-      if (clusterId == null) {
-        clusterId = ofFile;
-      } else if (ofFile != null && !ofFile.equals(clusterId)) {
-        throw new StoredState(state, false, null).refusal("files of more than one cluster");
+    for (String part : List.of(Consensus.FOLDER, "log", "shard")) {
+      for (Path file : filesUnder(state.resolve(part), Long.MAX_VALUE)) {
+        Long ofFile = clusterOf(part, file);
+        if (clusterId == null) {
+          clusterId = ofFile;
+        } else if (ofFile != null && !ofFile.equals(clusterId)) {
+          throw new StoredState(state, false, null).refusal("files of more than one cluster, such as " + file);
+        }
       }
     }
     return new StoredState(state, filesUnder(state, 1).isEmpty(), clusterId);
+  }
+
+  private static @Nullable Long clusterOf(String part, Path file) throws IOException {
+    String name = file.getFileName().toString();
+    if (part.equals(Consensus.FOLDER)) {
+      return Consensus.clusterOf(Files.readAllBytes(file));
+    } else if (part.equals("log")) {
+      return name.equals(Opening.FILE) ? Opening.clusterOf(Files.readAllBytes(file)) : null;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      String copy = file.getName(file.getNameCount() - 2).toString();
+      return StateHeader.clusterOf(copy, name, in.readNBytes(CHECKPOINT_START_BYTES));
+    }
   }
 
   private static List<Path> filesUnder(Path folder, long most) throws IOException {

@@ -1,5 +1,9 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.cluster.map.Segment;
+import java.util.TreeMap;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
@@ -57,24 +61,91 @@ class OverrideAfterFailoverTest {
     assertThat(acceptedAfterOverride()).isOne();
   }
 
+  @Test
+  void itAlsoSurvivesIfNoRemainingNodeHadStoredTheMovesBefore() {
+    world.runFor(Duration.ofSeconds(10));
+    Runnable forgetNewerMaps = markStoredMaps();
+    do {
+      moveALog();
+    } while (!List.of(0, 2).contains(cluster.map().log(0).primary().node())
+        || Segment.generation(cluster.map().log(0).open().epoch()) < 4);
+    acceptAfterFailover();
+    forgetNewerMaps.run();
+
+    override();
+
+    assertThat(accepted(0)).isOne();
+  }
+
+  @Test
+  void soDoTheEventsOfALaneThatNoRemainingNodeHadStored() {
+    world.runFor(Duration.ofSeconds(10));
+    Runnable forgetNewerMaps = markStoredMaps();
+    int added = cluster.map().lanes().size();
+    operator.await(new Request.Shuffle(Request.Shuffle.Move.ADD_LANE, 0));
+    world.runFor(Duration.ofSeconds(3));
+    for (int shop = 0; accepted(added) == 0; shop++) {
+      acceptOne(newShop("shop-" + shop));
+    }
+    cluster.hosts().forEach(Host::losePower);
+    forgetNewerMaps.run();
+
+    override();
+
+    assertThat(accepted(added)).isOne();
+  }
+
+  /** Gives a task that undoes every later write of a map, as if none had reached its disk. */
+  private Runnable markStoredMaps() {
+    Map<Host, FakeDisk.Image> earlier =
+        cluster.hosts().stream().collect(toMap(host -> host, host -> host.disk().image()));
+    return () ->
+        earlier.forEach((host, image) -> {
+          TreeMap<String, byte[]> files = new TreeMap<>(host.disk().image().files());
+          files.subMap("controller/", "controller0").clear();
+          files.putAll(new TreeMap<>(image.files()).subMap("controller/", "controller0"));
+          host.disk().restore(new FakeDisk.Image(files));
+        });
+  }
+
   private long acceptedAfterOverride() {
-    Application shop =
-        new Application(
-            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+    acceptAfterFailover();
+    override();
+    return accepted(0);
+  }
+
+  private void acceptAfterFailover() {
+    Application shop = newShop("shop");
     world.runFor(Duration.ofSeconds(10));
     while (!cluster.map().log(0).open().holders().contains(1)) {
-      operator.await(
-          new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
-      world.runFor(Duration.ofSeconds(1));
+      moveALog();
     }
     world.host(1).losePower();
     world.runFor(Duration.ofSeconds(2));
+    acceptOne(shop);
+    cluster.hosts().forEach(Host::losePower);
+  }
+
+  private Application newShop(String name) {
+    return new Application(
+        cluster, name, List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+  }
+
+  private void moveALog() {
+    operator.await(
+        new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void acceptOne(Application shop) {
     AtomicBoolean accepted = new AtomicBoolean();
     shop.emit("alarm", Map.of("id", "a"));
     shop.whenAccepted(() -> accepted.set(true));
     assertThat(world.runUntil(accepted::get, Duration.ofSeconds(5))).isTrue();
     shop.losePower(false);
-    cluster.hosts().forEach(Host::losePower);
+  }
+
+  private void override() {
     List.of(0, 2).forEach(node -> cluster.giveUp(world.host(node)));
     cluster.hosts().forEach(cluster::boot);
     List<Request> advice =
@@ -86,9 +157,12 @@ class OverrideAfterFailoverTest {
     }
     operator.join();
     world.runFor(Duration.ofSeconds(30));
+  }
+
+  private long accepted(int lane) {
     var status =
         operator.await(
-            cluster.map().log(0).primary(), new LaneMessage.Query(false), Duration.ofSeconds(5));
+            cluster.map().log(lane).primary(), new LaneMessage.Query(false), Duration.ofSeconds(5));
     return ((LaneStatus) status.orElseThrow()).accepted();
   }
 }

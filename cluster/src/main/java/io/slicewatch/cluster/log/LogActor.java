@@ -59,7 +59,6 @@ public final class LogActor implements Actor {
   private final LogSite site;
   private final LogReader reader;
   private final Auditor auditor;
-  private final ForgottenSegments forgotten;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
@@ -87,7 +86,6 @@ public final class LogActor implements Actor {
     this.context = context;
     this.site = new LogSite(context, services, map, logId, owners);
     this.reader = new LogReader(site);
-    this.forgotten = new ForgottenSegments(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
   }
 
@@ -105,9 +103,7 @@ public final class LogActor implements Actor {
         () -> {
           site.folder().sweep(site.chain());
           auditor.sweep();
-          forgotten.remind();
         });
-    forgotten.find();
     followChain();
   }
 
@@ -372,7 +368,7 @@ public final class LogActor implements Actor {
   private void prepare(int node, Prepare start) {
     long next = start.segment().epoch();
     if (Segment.generation(next) > site.generation()
-        && start.releases() <= site.chain().releases()) {
+        && start.origin().chain().releases() <= site.chain().releases()) {
       Runnable done = () -> site.send(node, new Prepared(next));
       prepared.put(next, new OpenCopy(site.folder().segment(next), start, done));
       if (prepared.size() > MAX_PREPARED) {

@@ -36,17 +36,12 @@ final class LogFolder {
   }
 
   SegmentFiles segment(long epoch) {
-    int chunkEntries = log == LogChain.VERDICTS ? VERDICT_CHUNK_ENTRIES : LANE_CHUNK_ENTRIES;
-    return segments.computeIfAbsent(
-        epoch,
-        _ -> new SegmentFiles(disk, path(HexFormat.of().toHexDigits(epoch)), epoch, chunkEntries));
+    return segments.computeIfAbsent(epoch, _ -> filesOf(disk, log, epoch));
   }
 
-  List<SegmentFiles> segmentsAfter(int generation) {
-    return segments.entrySet().stream()
-        .filter(each -> Segment.generation(each.getKey()) > generation)
-        .map(Map.Entry::getValue)
-        .toList();
+  static SegmentFiles filesOf(Disk disk, int log, long epoch) {
+    int chunkEntries = log == LogChain.VERDICTS ? VERDICT_CHUNK_ENTRIES : LANE_CHUNK_ENTRIES;
+    return new SegmentFiles(disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, chunkEntries);
   }
 
   /** Calls back once the disk has synced something. */

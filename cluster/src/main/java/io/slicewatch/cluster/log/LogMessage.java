@@ -64,10 +64,8 @@ public sealed interface LogMessage extends Message {
   /**
    * Asks one of a new pair to sync the start of the next segment. It is sent once only, so that a
    * node that remembers it has not restarted since the segment opened.
-   *
-   * @param follows the epoch of the segment that it is to continue
    */
-  record Prepare(Segment segment, long follows, long releases, Head head, List<byte[]> tail)
+  record Prepare(Segment segment, Opening.SegmentOrigin origin, Head head, List<byte[]> tail)
       implements LogMessage {}
 
   /** The answer to {@link Prepare}. */

@@ -40,7 +40,8 @@ final class OpenCopy {
             done.run();
           }
         };
-    files.saveOpening(new Opening(segment, start.follows(), tail.end()), written);
+    long follows = start.origin().chain().open().epoch();
+files.saveOpening(new Opening(segment, follows, tail.end(), start.origin()), written);
     files.sync(() -> files.saveHead(start.head(), written));
   }
 

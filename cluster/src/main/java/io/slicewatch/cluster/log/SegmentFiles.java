@@ -115,7 +115,7 @@ final class SegmentFiles {
   void saveOpening(Opening opening, Runnable done) {
     headsInFlight++;
     disk.replace(
-        folder + "/opening",
+        folder + "/" + Opening.FILE,
         StoredRecords.frame(opening),
         () -> {
           headsInFlight--;
@@ -123,10 +123,17 @@ final class SegmentFiles {
         });
   }
 
-  /** Does not call back if that is missing or damaged. */
-  void readOpening(Consumer<Opening> found) {
-    disk.readAll(
-        folder + "/opening", bytes -> StoredRecords.read(bytes, Opening.class).forEach(found));
+  /** Gives null if that is missing or damaged, or if no entry shows that the segment was opened. */
+  void readOpeningIfServed(Consumer<@Nullable Opening> done) {
+    disk.readAll(folder + "/" + Opening.FILE, bytes -> {
+      List<Opening> read = StoredRecords.read(bytes, Opening.class);
+      if (read.isEmpty()) {
+        done.accept(null);
+      } else {
+        long preparedEnd = read.getFirst().preparedEnd();
+        recoverTail(preparedEnd, tail -> done.accept(tail.end() > preparedEnd ? read.getFirst() : null));
+      }
+    });
   }
 
   /** The offset of the newest head that this process has made durable, or 0. */

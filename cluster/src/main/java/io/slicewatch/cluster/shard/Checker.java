@@ -381,8 +381,9 @@ final class Checker {
             leastCutNs,
             verdicts.size(),
             intake.busyBytes(),
-            digests.upgrade());
-    return new StateWriter(header, verdicts, parts.whole().snapshot(range));
+            digests.upgrade(),
+ home.map().settings().clusterId());
+ return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 
   /** See {@link StormTurns#isInStorm}. */

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.runtime.Codec;
 import java.util.Map;
 
 /**
@@ -10,6 +12,7 @@ import java.util.Map;
  * @param offsets by lane, the first entry with something that some rule had not applied
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
  * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
+ * @param clusterId 0 in what release 0.1.0 stored
  */
 public record StateHeader(
     int version,
@@ -20,6 +23,18 @@ public record StateHeader(
     long leastCutNs,
     int verdictBatches,
     long inputBytesPerSecond,
-    long upgrade) {
+    long upgrade,
+    long clusterId) {
   static final int VERSION = 1;
+
+  /**
+   * The cluster that wrote a file in a copy's folder, or null if the file does not say.
+   *
+   * @param start enough of its first bytes to hold a header
+   */
+  public static @Nullable Long clusterOf(String folderName, String fileName, byte[] start) {
+    byte[] chunk = CheckpointFile.firstChunk(folderName, fileName, start);
+    long clusterId = chunk == null ? 0 : Codec.decode(chunk, StateHeader.class).clusterId;
+    return clusterId == 0 ? null : clusterId;
+  }
 }

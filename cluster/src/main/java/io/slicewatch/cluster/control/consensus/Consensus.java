@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.log.ServedSegment;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -246,13 +247,13 @@ public final class Consensus {
     List<Integer> everyone =
         known == null ? List.of() : known.members().stream().map(Member::id).toList();
     for (int round = 0; round < 5; round++) {
-      context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
+      context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.prepareOverride(everyone));
     }
     context.schedule(
         10 * PROBE_PERIOD_NS,
         () -> {
-          boolean steady = generation >= 0 && generation == ledger.generation();
-          Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
+          boolean steady = generation >= 0 && generation == ledger.generation() && recovery.knowsServedSegments();
+ Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
           if (impasse != null && impasse.endsWithout(gone)) {
             LOG.warn("an operator gave up on the controller's voters {}", impasse.missing());
             recovery.override();
@@ -276,8 +277,18 @@ public final class Consensus {
       case Seal(long generation) -> seal(from, generation);
       case Sealed sealed -> recovery.sealed(sealed);
       case Begun(PackedMap map) -> begun(map);
+      case RecoveryMessage.AskServed _ -> ServedSegment.find(context.disk(), committed, found -> tellServed(from, found));
+      case RecoveryMessage.Served answer when agreesWith(answer.standing().ancestry()) -> {
+        recovery.heard(answer.standing());
+        recovery.takeServed(answer);
+      }
       default -> {}
     }
+  }
+
+  private void tellServed(Address asker, List<ServedSegment> found) {
+    found.stream().map(ServedSegment::storedMap).filter(Objects::nonNull).forEach(this::learn);
+    context.send(asker, new RecoveryMessage.Served(standing(), found));
   }
 
   private void begun(PackedMap packed) {

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.log.ServedSegment;
+import java.util.LinkedHashMap;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
@@ -60,7 +62,8 @@ final class Recovery {
   private final Context context;
   private final Supplier<Standing> self;
   private final Map<Integer, Heard> heard = new TreeMap<>();
-  private @Nullable Attempt attempt;
+  private final Map<Seat, List<ServedSegment>> served = new LinkedHashMap<>();
+private @Nullable Attempt attempt;
 
   Recovery(Context context, Supplier<Standing> self) {
     this.context = context;
@@ -76,9 +79,25 @@ final class Recovery {
     heard.put(standing.node(), new Heard(standing, context.monotonicNs()));
   }
 
+  /** Asks all members what an override must take account of. */
+  void prepareOverride(Collection<Integer> members) {
+    probe(members);
+    members.forEach(node -> send(node, new RecoveryMessage.AskServed()));
+  }
+
+  void takeServed(RecoveryMessage.Served answer) {
+    served.put(answer.standing().process(), answer.segments());
+  }
+
+  /** Whether each node that answers has searched its disk, unless that disk is stalled. */
+  boolean knowsServedSegments() {
+    return standings().values().stream().allMatch(each -> each.stalled() || served.containsKey(each.process()));
+  }
+
   /** Standings from before a generation began say nothing about it. */
   void forget() {
     heard.clear();
+served.clear();
     attempt = null;
   }
 
@@ -163,6 +182,9 @@ final class Recovery {
   private void begin(Attempt done, Standing newest, Collection<Standing> all) {
     PackedMap packed = Objects.requireNonNull(done.answers.get(newest.node())).newest();
     ClusterMap map = Objects.requireNonNull(packed).unpack();
+    if (done.fork != null) {
+      map = ServedSegment.restore(map, served.values().stream().flatMap(List::stream).toList());
+    }
     List<Integer> voters = map.voters();
     List<Seat> seats =
         all.stream()

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.log.ServedSegment;
+import java.util.List;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.runtime.Message;
 import org.jspecify.annotations.Nullable;
@@ -25,4 +27,10 @@ public sealed interface RecoveryMessage extends Message {
 
   /** A generation has begun with this map. That does not say that the map is committed. */
   record Begun(PackedMap map) implements RecoveryMessage {}
+
+  /** Before an override: asks for the segments that the receiver has served, and its map lacks. */
+  record AskServed() implements RecoveryMessage {}
+
+  /** The answer to {@link AskServed}, with a standing that counts the maps stored with them. */
+  record Served(Standing standing, List<ServedSegment> segments) implements RecoveryMessage {}
 }
