@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.io.File;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -10,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.lane.PostDesk;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -467,7 +467,8 @@ class UpAndNodeTest {
       Path copied = Files.createDirectories(own.resolve(part));
       Files.move(copied, folder.resolve("aside"));
       Files.move(Path.of(stray, part), copied);
-      assertRefused(slicewatch("node", "--data", own.toString()), "more than one cluster, such as " + copied);
+      assertRefused(
+          slicewatch("node", "--data", own.toString()), "more than one cluster, such as " + copied);
       Files.move(copied, Path.of(stray, part));
       Files.move(folder.resolve("aside"), copied);
     }
@@ -475,7 +476,9 @@ class UpAndNodeTest {
 
   private static boolean hasCheckpoint(File path) {
     File[] inside = path.listFiles();
-    return inside == null ? path.length() > Long.BYTES : Stream.of(inside).anyMatch(UpAndNodeTest::hasCheckpoint);
+    return inside == null
+        ? path.length() > Long.BYTES
+        : Stream.of(inside).anyMatch(UpAndNodeTest::hasCheckpoint);
   }
 
   private static void assertRefused(Processes.Ended ended, String why) {

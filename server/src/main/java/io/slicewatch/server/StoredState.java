@@ -1,15 +1,15 @@
 package io.slicewatch.server;
 
-import io.slicewatch.cluster.shard.StateHeader;
-import io.slicewatch.cluster.log.Opening;
-import java.io.InputStream;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.lane.UnloggedPosts;
 import io.slicewatch.cluster.lane.UnreadyPosts;
+import io.slicewatch.cluster.log.Opening;
 import io.slicewatch.cluster.map.StoredRecords;
+import io.slicewatch.cluster.shard.StateHeader;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) {
   private static final int CHECKPOINT_START_BYTES = 1 << 16;
 
-/** Also refuses the small files of a newer release, before the node writes anything. */
+  /** Also refuses the small files of a newer release, before the node writes anything. */
   public static StoredState of(DataFolder folder) throws IOException {
     Path state = folder.state();
     for (String name : List.of(ClockMemory.PATH, UnloggedPosts.PATH, UnreadyPosts.PATH)) {
@@ -42,7 +42,8 @@ public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) 
         if (clusterId == null) {
           clusterId = ofFile;
         } else if (ofFile != null && !ofFile.equals(clusterId)) {
-          throw new StoredState(state, false, null).refusal("files of more than one cluster, such as " + file);
+          throw new StoredState(state, false, null)
+              .refusal("files of more than one cluster, such as " + file);
         }
       }
     }

@@ -257,7 +257,8 @@ final class Failover {
     Segment next = new Segment(nextEpoch, start.offset(), pair, List.of(), loss);
     LogCommand.Seal seal = new LogCommand.Seal(chain.id(), epoch, chain.releases(), next);
     attempts.put(nextEpoch, new Attempt(seal, new HashSet<>()));
-    Prepare prepare = new Prepare(next, Opening.SegmentOrigin.of(site.map(), chain), start, tail.entries());
+    Prepare prepare =
+        new Prepare(next, Opening.SegmentOrigin.of(site.map(), chain), start, tail.entries());
     pair.forEach(node -> site.send(node, prepare));
     pair = null;
     search = null;

@@ -5,7 +5,6 @@ import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,7 +40,8 @@ final class LogFolder {
 
   static SegmentFiles filesOf(Disk disk, int log, long epoch) {
     int chunkEntries = log == LogChain.VERDICTS ? VERDICT_CHUNK_ENTRIES : LANE_CHUNK_ENTRIES;
-    return new SegmentFiles(disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, chunkEntries);
+    return new SegmentFiles(
+        disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, chunkEntries);
   }
 
   /** Calls back once the disk has synced something. */

@@ -41,7 +41,7 @@ final class OpenCopy {
           }
         };
     long follows = start.origin().chain().open().epoch();
-files.saveOpening(new Opening(segment, follows, tail.end(), start.origin()), written);
+    files.saveOpening(new Opening(segment, follows, tail.end(), start.origin()), written);
     files.sync(() -> files.saveHead(start.head(), written));
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param follows the epoch of the segment before it
  * @param origin null in what release 0.1.0 stored
  */
-public record Opening(Segment segment, long follows, long preparedEnd, @Nullable SegmentOrigin origin) {
+public record Opening(
+    Segment segment, long follows, long preparedEnd, @Nullable SegmentOrigin origin) {
   /** Its name in the segment's folder. */
   public static final String FILE = "opening";
 

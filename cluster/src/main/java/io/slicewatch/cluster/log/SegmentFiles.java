@@ -125,15 +125,19 @@ final class SegmentFiles {
 
   /** Gives null if that is missing or damaged, or if no entry shows that the segment was opened. */
   void readOpeningIfServed(Consumer<@Nullable Opening> done) {
-    disk.readAll(folder + "/" + Opening.FILE, bytes -> {
-      List<Opening> read = StoredRecords.read(bytes, Opening.class);
-      if (read.isEmpty()) {
-        done.accept(null);
-      } else {
-        long preparedEnd = read.getFirst().preparedEnd();
-        recoverTail(preparedEnd, tail -> done.accept(tail.end() > preparedEnd ? read.getFirst() : null));
-      }
-    });
+    disk.readAll(
+        folder + "/" + Opening.FILE,
+        bytes -> {
+          List<Opening> read = StoredRecords.read(bytes, Opening.class);
+          if (read.isEmpty()) {
+            done.accept(null);
+          } else {
+            long preparedEnd = read.getFirst().preparedEnd();
+            recoverTail(
+                preparedEnd,
+                tail -> done.accept(tail.end() > preparedEnd ? read.getFirst() : null));
+          }
+        });
   }
 
   /** The offset of the newest head that this process has made durable, or 0. */

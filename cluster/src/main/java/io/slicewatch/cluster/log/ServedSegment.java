@@ -14,9 +14,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment that a node has served, but that its map lacks. Nothing waits for a map to be stored, so
- * only lost voters may have known of it. An override therefore asks every node for such segments,
- * and puts them into the map that it starts from, before any log can move on without them.
+ * A segment that a node has served, but that its map lacks. Nothing waits for a map to be stored,
+ * so only lost voters may have known of it. An override therefore asks every node for such
+ * segments, and puts them into the map that it starts from, before any log can move on without
+ * them.
  */
 public record ServedSegment(int log, Opening opening) {
   private record Unmapped(int log, SegmentFiles files) {}
@@ -29,7 +30,10 @@ public record ServedSegment(int log, Opening opening) {
       LogChain chain = map == null ? null : map.findLog(log);
       int mapped = chain == null ? 0 : Segment.generation(chain.open().epoch());
       for (String segment : disk.list("log/" + log)) {
-        long epoch = segment.matches(LogFolder.SEGMENT_NAME) ? HexFormat.fromHexDigitsToLong(segment) : Segment.FOUNDING;
+        long epoch =
+            segment.matches(LogFolder.SEGMENT_NAME)
+                ? HexFormat.fromHexDigitsToLong(segment)
+                : Segment.FOUNDING;
         if (Segment.generation(epoch) > mapped) {
           unmapped.add(new Unmapped(log, LogFolder.filesOf(disk, log, epoch)));
         }
@@ -63,7 +67,8 @@ public record ServedSegment(int log, Opening opening) {
   /** Makes each log of a map end with the newest of these segments, if that is newer. */
   public static ClusterMap restore(ClusterMap before, List<ServedSegment> served) {
     ClusterMap map = before;
-    Comparator<ServedSegment> byAge = Comparator.comparingLong(each -> each.opening.segment().epoch());
+    Comparator<ServedSegment> byAge =
+        Comparator.comparingLong(each -> each.opening.segment().epoch());
     for (ServedSegment each : served.stream().sorted(byAge).toList()) {
       map = each.restoreInto(map);
     }
@@ -73,7 +78,8 @@ public record ServedSegment(int log, Opening opening) {
   private ClusterMap restoreInto(ClusterMap before) {
     LogChain mapped = before.findLog(log);
     Segment segment = opening.segment();
-    if (mapped == null || Segment.generation(segment.epoch()) <= Segment.generation(mapped.open().epoch())) {
+    if (mapped == null
+        || Segment.generation(segment.epoch()) <= Segment.generation(mapped.open().epoch())) {
       return before;
     }
     Opening.SegmentOrigin origin = opening.origin();
@@ -91,6 +97,8 @@ public record ServedSegment(int log, Opening opening) {
         map = map.with(member.withState(false, member.draining()));
       }
     }
-    return chain.nodes().stream().map(map::member).anyMatch(member -> member == null) ? before : map;
+    return chain.nodes().stream().map(map::member).anyMatch(member -> member == null)
+        ? before
+        : map;
   }
 }

@@ -382,8 +382,8 @@ final class Checker {
             verdicts.size(),
             intake.busyBytes(),
             digests.upgrade(),
- home.map().settings().clusterId());
- return new StateWriter(header, verdicts, parts.whole().snapshot(range));
+            home.map().settings().clusterId());
+    return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 
   /** See {@link StormTurns#isInStorm}. */

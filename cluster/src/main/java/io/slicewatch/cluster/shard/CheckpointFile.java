@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointFile {
   private static final String SUFFIX = ".checkpoint";
   private static final String NAME = "[0-7][0-9a-f]{15}\\" + SUFFIX;
-private static final int HEAD_BYTES = 8;
+  private static final int HEAD_BYTES = 8;
 
   /** A damaged length could ask for more than the heap, so a longer chunk is checked first. */
   private static final int TRUSTED_BYTES = 1 << 20;
@@ -51,12 +51,17 @@ private static final int HEAD_BYTES = 8;
   /** The first chunk in the start of a file, or null if that is damaged or is no checkpoint. */
   static byte @Nullable [] firstChunk(String folderName, String fileName, byte[] start) {
     int length = start.length < HEAD_BYTES ? 0 : ByteBuffer.wrap(start).getInt();
-    if (!folderName.matches("\\d{1,18}") || !fileName.matches(NAME) || length <= 0 || length > start.length - HEAD_BYTES) {
+    if (!folderName.matches("\\d{1,18}")
+        || !fileName.matches(NAME)
+        || length <= 0
+        || length > start.length - HEAD_BYTES) {
       return null;
     }
     CRC32C crc = newChecksum(Long.parseLong(folderName), Long.parseLong(fileName, 0, 16, 16), 0);
     crc.update(start, HEAD_BYTES, length);
-    return (int) crc.getValue() == ByteBuffer.wrap(start).getInt(Integer.BYTES) ? Arrays.copyOfRange(start, HEAD_BYTES, HEAD_BYTES + length) : null;
+    return (int) crc.getValue() == ByteBuffer.wrap(start).getInt(Integer.BYTES)
+        ? Arrays.copyOfRange(start, HEAD_BYTES, HEAD_BYTES + length)
+        : null;
   }
 
   /** Removes the copy's other checkpoints. */
@@ -143,10 +148,10 @@ private static final int HEAD_BYTES = 8;
   }
 
   private CRC32C newChecksum() {
-return newChecksum(copy, number, position);
-}
+    return newChecksum(copy, number, position);
+  }
 
-private static CRC32C newChecksum(long copy, long number, long position) {
+  private static CRC32C newChecksum(long copy, long number, long position) {
     CRC32C crc = new CRC32C();
     crc.update(ByteBuffer.allocate(24).putLong(copy).putLong(number).putLong(position).array());
     return crc;

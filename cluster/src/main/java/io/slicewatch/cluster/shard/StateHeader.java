@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Codec;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first chunk of a copy's saved state. Batches of unpublished verdicts follow it, and then an

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.control.consensus;
 
-import io.slicewatch.cluster.log.ServedSegment;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.log.ServedSegment;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Lineage;
@@ -252,8 +252,11 @@ public final class Consensus {
     context.schedule(
         10 * PROBE_PERIOD_NS,
         () -> {
-          boolean steady = generation >= 0 && generation == ledger.generation() && recovery.knowsServedSegments();
- Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
+          boolean steady =
+              generation >= 0
+                  && generation == ledger.generation()
+                  && recovery.knowsServedSegments();
+          Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
           if (impasse != null && impasse.endsWithout(gone)) {
             LOG.warn("an operator gave up on the controller's voters {}", impasse.missing());
             recovery.override();
@@ -277,7 +280,8 @@ public final class Consensus {
       case Seal(long generation) -> seal(from, generation);
       case Sealed sealed -> recovery.sealed(sealed);
       case Begun(PackedMap map) -> begun(map);
-      case RecoveryMessage.AskServed _ -> ServedSegment.find(context.disk(), committed, found -> tellServed(from, found));
+      case RecoveryMessage.AskServed _ ->
+          ServedSegment.find(context.disk(), committed, found -> tellServed(from, found));
       case RecoveryMessage.Served answer when agreesWith(answer.standing().ancestry()) -> {
         recovery.heard(answer.standing());
         recovery.takeServed(answer);

@@ -1,11 +1,10 @@
 package io.slicewatch.cluster.control.consensus;
 
-import io.slicewatch.cluster.log.ServedSegment;
-import java.util.LinkedHashMap;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.log.ServedSegment;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Member;
@@ -16,6 +15,7 @@ import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,7 +63,7 @@ final class Recovery {
   private final Supplier<Standing> self;
   private final Map<Integer, Heard> heard = new TreeMap<>();
   private final Map<Seat, List<ServedSegment>> served = new LinkedHashMap<>();
-private @Nullable Attempt attempt;
+  private @Nullable Attempt attempt;
 
   Recovery(Context context, Supplier<Standing> self) {
     this.context = context;
@@ -91,13 +91,14 @@ private @Nullable Attempt attempt;
 
   /** Whether each node that answers has searched its disk, unless that disk is stalled. */
   boolean knowsServedSegments() {
-    return standings().values().stream().allMatch(each -> each.stalled() || served.containsKey(each.process()));
+    return standings().values().stream()
+        .allMatch(each -> each.stalled() || served.containsKey(each.process()));
   }
 
   /** Standings from before a generation began say nothing about it. */
   void forget() {
     heard.clear();
-served.clear();
+    served.clear();
     attempt = null;
   }
 

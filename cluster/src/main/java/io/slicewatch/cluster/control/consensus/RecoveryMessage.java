@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.control.consensus;
 
 import io.slicewatch.cluster.log.ServedSegment;
-import java.util.List;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What voters say to each other between generations. */
