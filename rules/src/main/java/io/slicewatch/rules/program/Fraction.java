@@ -87,9 +87,9 @@ public final class Fraction {
           case SUBTRACT -> left.plus(right.negate());
           case MULTIPLY -> left.times(right);
           case DIVIDE -> {
-signs.accept(right.numerator.signum() * right.denominator.signum());
-yield left.times(right.inverse());
-}
+            signs.accept(right.numerator.signum() * right.denominator.signum());
+            yield left.times(right.inverse());
+          }
           default -> throw new IllegalArgumentException(binary.operator() + " gives no number");
         };
       }

@@ -41,7 +41,7 @@ public final class Frame {
   private long racers = 1;
   private int divisors;
 
-    private long divisorSigns;
+  private long divisorSigns;
 
   private long deadlineNs;
   private String message = "";
