@@ -96,7 +96,8 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(500);
     till.emit("close", Map.of("account", "a"));
     run(1_510);
-    List<Host> twins = cluster.map().shards().stream().map(copy -> world.host(copy.node())).toList();
+    List<Host> twins =
+        cluster.map().shards().stream().map(copy -> world.host(copy.node())).toList();
     twins.forEach(Host::pause);
     sleeper.emit("hold", Map.of("account", "a", "hold", "h"));
     sleeper.host().suspend();

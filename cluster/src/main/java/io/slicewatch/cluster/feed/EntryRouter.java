@@ -115,7 +115,10 @@ final class EntryRouter implements LaneRecords {
     long lastGiver = Tags.NOBODY;
     for (long sequence = firstSequence; cursor.next(); sequence++) {
       boolean hasProof = cursor.tagGiver() != Tags.NOBODY;
-      router.setTiming(racingNs(cursor.earlyNs()), racingNs(cursor.lateNs()), hasProof ? cursor.tagNs() : Tags.NONE);
+      router.setTiming(
+          racingNs(cursor.earlyNs()),
+          racingNs(cursor.lateNs()),
+          hasProof ? cursor.tagNs() : Tags.NONE);
       if (hasProof) {
         lastTagNs = cursor.tagNs();
         lastGiver = cursor.tagGiver();

@@ -236,7 +236,9 @@ final class ClockHistory {
       // What was asked before that answer came may have waited in the same stall.
       int leastRetries = retryNs < 2 * WIDE_NS ? 1 : RETRIES_OF_A_WIDE_READING;
       boolean wasRetried =
-          i + leastRetries < readings.size() && lastAskedNs() >= readings.get(i).answeredNs && nowNs - readings.get(i).askedNs >= retryNs;
+          i + leastRetries < readings.size()
+              && lastAskedNs() >= readings.get(i).answeredNs
+              && nowNs - readings.get(i).askedNs >= retryNs;
       if (retryNs == 0 || wasRetried) {
         confirmedNs = readings.get(i).askedNs;
       }
