@@ -381,7 +381,8 @@ final class Checker {
             leastCutNs,
             verdicts.size(),
             intake.busyBytes(),
-            digests.upgrade());
+            digests.upgrade(),
+            home.map().settings().clusterId());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 
