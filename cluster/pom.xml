@@ -37,4 +37,42 @@
       <artifactId>slicewatch-testing</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+    <plugins>
+      <!-- Finds the commit for release.properties. A build without Git names only its version. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>initialize</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <exportAntProperties>true</exportAntProperties>
+              <target>
+                <exec executable="git" outputproperty="git.head" errorproperty="git.error" resultproperty="git.status" failifexecutionfails="false">
+                  <arg line="rev-parse --short=8 HEAD"/>
+                </exec>
+                <exec executable="git" outputproperty="git.edits" errorproperty="git.error" resultproperty="git.status" failifexecutionfails="false">
+                  <arg line="--no-optional-locks status --porcelain --untracked-files=no"/>
+                </exec>
+                <condition property="commit" value="${git.head}" else="${git.head}-dirty">
+                  <equals arg1="${git.edits}" arg2=""/>
+                </condition>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -55,6 +55,25 @@ class SlowNodeTest {
   }
 
   @Test
+  void aNodeThatOftenWaitsBrieflyForACoreKeepsItsLogs() {
+    try (Pingers rig = new Pingers(5, 2, 0)) {
+      Host crowded = rig.world.host(rig.primaries().getFirst());
+      long epoch = rig.lane(0).open().epoch();
+      for (long atMs = 0; atMs < 15_000; atMs += 530) {
+        rig.world.schedule(Duration.ofMillis(atMs).toNanos(), crowded::pause);
+        rig.world.schedule(Duration.ofMillis(atMs + 240).toNanos(), crowded::resume);
+      }
+      rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
+
+      rig.ping(15);
+
+      assertThat(rig.lane(0).open().epoch()).isEqualTo(epoch);
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofMillis(1500));
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
   void aLogLeavesALinkThatAloneLosesPackets() {
     try (Pingers rig = new Pingers(5, 1, 0)) {
       List<Integer> pair = rig.lane(0).open().holders();

@@ -73,6 +73,34 @@ class StandbyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourcesLeaveAFullBackupAloneAndThenCallItFirst(boolean isPlanned) {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      List<Integer> pair = rig.lane(0).open().holders();
+      Host backup = rig.world.host(pair.getLast());
+      backup.setFull(true);
+      rig.ping(1);
+      long opened = rig.world.network().connectionsOpened();
+      rig.world.network().resetConnectionsOf(backup);
+      rig.ping(12);
+      assertThat(rig.world.network().connectionsOpened()).isEqualTo(opened);
+
+      backup.setFull(false);
+      if (isPlanned) {
+        rig.operator.ask(Address.agent(pair.getFirst()), new Request.HandOver(), _ -> {});
+      } else {
+        rig.world.host(pair.getFirst()).pause();
+      }
+      rig.ping(3);
+
+      assertThat(rig.primaries()).containsExactly(backup.id());
+      assertThat(rig.world.network().connectionsOpened()).isEqualTo(opened + Pingers.SOURCES);
+      assertThat(rig.takeWorstAlert()).isLessThan(isPlanned ? PLANNED : Duration.ofMillis(2500));
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 4})
   void aRollingRestartHoldsNoAlertUpAndLeavesTheLanesSpread(int nodes) {
     try (Pingers rig = new Pingers(nodes, nodes, 0)) {

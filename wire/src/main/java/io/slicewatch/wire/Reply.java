@@ -156,13 +156,17 @@ public sealed interface Reply {
     }
   }
 
-  /** Names the lane's backup, to which the emitter should open a standby connection now. */
-  record StandByAt(String address) implements Reply {
+  /**
+   * Names the lane's backup.
+   *
+   * @param hasRoom whether to open a standby connection now, and not only once the primary fails
+   */
+  record StandByAt(String address, boolean hasRoom) implements Reply {
     private static final int TYPE = 0x2D;
 
     @Override
     public byte[] encode() {
-      return new FrameWriter(TYPE).text(address).finish();
+      return new FrameWriter(TYPE).text(address).flag(hasRoom).finish();
     }
   }
 
@@ -279,7 +283,7 @@ public sealed interface Reply {
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
           case Credit.TYPE -> new Credit(in.int64());
           case Cadence.TYPE -> new Cadence(in.count());
-          case StandByAt.TYPE -> new StandByAt(in.name());
+          case StandByAt.TYPE -> new StandByAt(in.name(), in.flag());
           case Time.TYPE -> new Time(ClockReading.read(in));
           case AskTime.TYPE -> new AskTime(in.int64());
           case Directory.TYPE -> Directory.read(in);

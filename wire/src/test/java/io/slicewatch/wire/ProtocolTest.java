@@ -56,7 +56,7 @@ class ProtocolTest {
           new Reply.Refused(1, 2, 3, DropReason.LATE),
           new Reply.Backpressure(1, 2, 3),
           new Reply.Credit(4),
-          new Reply.StandByAt("b:1"),
+          new Reply.StandByAt("b:1", true),
           new Reply.Closed(1),
           new Reply.Time(CLOCK),
           new Reply.AskTime(-1),

@@ -52,7 +52,13 @@ final class Changes {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
-    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh());
+    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh(), map.level());
+  }
+
+  /** Starts a change that raises the cluster's level. */
+  static ClusterMap raiseLevel(ClusterMap map, int level) {
+    Change last = map.inForce();
+    return begin(map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
   }
 
   /** Starts a change that adds lanes. */
@@ -88,7 +94,7 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> stopsNs,
       Map<String, String> suspended) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, retired, stopsNs, suspended, false);
+    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, retired, stopsNs, suspended, false, map.level());
   }
 
   private static ClusterMap begin(
@@ -98,7 +104,7 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> earlyStopsNs,
       Map<String, String> suspended,
-      boolean fresh) {
+      boolean fresh, int level) {
     Change last = map.inForce();
     Change next =
         new Change(
@@ -113,7 +119,7 @@ final class Changes {
             Set.of(),
             false,
             true,
-            true);
+            true, level);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -82,8 +82,12 @@ public final class Lane implements LogOwner {
   }
 
   @Override
-  public boolean isReadyToHandOver() {
-    return primary == null || primary.standbys().isComplete();
+  public boolean prepareHandOver() {
+    if (primary == null) {
+return true;
+}
+primary.standbys().prepareMove();
+return primary.standbys().isComplete();
   }
 
   @Override

@@ -155,7 +155,7 @@ final class Primary implements ClientListener {
             refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
-    standbys = new StandbyRoll(context, map, lane);
+    standbys = new StandbyRoll(context, map, lane, log);
 
     feed =
         new Feed(

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
@@ -11,34 +12,41 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Tells a lane's connections where its backup is, and counts those that stand by there. Each
- * answers with a handshake at the backup, so they are told a few at a time.
+ * Tells a lane's connections where its backup is, and counts those that stand by there. All soon learn the address, which they call if the primary fails. An invitation to connect at once costs the backup a handshake and an open file, so those go out a few at a time, while it has room.
  */
 final class StandbyRoll {
-  private static final long NS_BETWEEN_NOTICES = 2_000_000;
-  private static final int MOST_NOTICES_AT_ONCE = 60;
+  private static final long NS_BETWEEN_INVITATIONS = 2_000_000;
+  private static final int MOST_INVITATIONS_AT_ONCE = 60;
+  private static final int MOST_NOTICES_AT_ONCE = 300;
 
-  /** A new primary's sources, and its backup, are first left to catch up. */
-  private static final long FIRST_NOTICE_NS = 1_500_000_000;
+  /** A tick uses one such part of the backup's room, which is stale and shared with other lanes. */
+  private static final int PARTS_OF_ROOM = 16;
 
-  /** Beyond twice the time that the notices take. The backup may be full, or out of their reach. */
+  /** After a failover, sources and shards are first left to catch up. */
+private static final long FIRST_INVITATION_NS = 3_000_000_000L;
+
+  /** Beyond twice the time that invitations take. The backup may be full, or out of their reach. */
   private static final long PATIENCE_NS = 4_000_000_000L;
 
   private final Context context;
   private final int lane;
+private final Log log;
   private final Set<Client> willing = new LinkedHashSet<>();
   private final Set<Client> parked = new LinkedHashSet<>();
   private final SequencedSet<Client> untold = new LinkedHashSet<>();
-  private String backup = "";
+  private final SequencedSet<Client> uninvited = new LinkedHashSet<>();
+private boolean isMoveDue;
+private String backup = "";
   private long epoch = Segment.FOUNDING;
   private long changedNs;
-  private long toldNs;
+  private long invitedNs;
 
-  StandbyRoll(Context context, ClusterMap map, int lane) {
+  StandbyRoll(Context context, ClusterMap map, int lane, Log log) {
+this.log = log;
     this.context = context;
     this.lane = lane;
     this.changedNs = context.monotonicNs();
-    this.toldNs = changedNs + FIRST_NOTICE_NS;
+    this.invitedNs = changedNs;
     follow(map);
   }
 
@@ -52,7 +60,10 @@ final class StandbyRoll {
         parked.clear();
       }
       backup = member.endpoint();
+      isMoveDue = false;
       untold.addAll(willing);
+      untold.removeAll(parked);
+      uninvited.addAll(untold);
     }
   }
 
@@ -63,8 +74,8 @@ final class StandbyRoll {
     }
     if (!address.isEmpty() && address.equals(backup)) {
       parked.add(client);
-    } else {
-      parked.remove(client);
+uninvited.remove(client); } else { parked.remove(client);
+uninvited.add(client);
     }
   }
 
@@ -72,16 +83,34 @@ final class StandbyRoll {
     willing.remove(client);
     parked.remove(client);
     untold.remove(client);
+uninvited.remove(client);
+  }
+
+  /** The backup is about to take over, and must find room for every source anyway. */
+  void prepareMove() {
+    changedNs = isMoveDue ? changedNs : context.monotonicNs();
+    isMoveDue = true;
   }
 
   void tick() {
+    if (backup.isEmpty()) {
+      return;
+    }
+    tell(untold, MOST_NOTICES_AT_ONCE, false);
     long nowNs = context.monotonicNs();
-    long turns = Math.min((nowNs - toldNs) / NS_BETWEEN_NOTICES, MOST_NOTICES_AT_ONCE);
-    if (turns > 0 && !untold.isEmpty() && !backup.isEmpty()) {
-      toldNs = nowNs;
-      byte[] notice = new Reply.StandByAt(backup).encode();
-      for (; turns > 0 && !untold.isEmpty(); turns--) {
-        untold.removeFirst().send(notice);
+    if (isMoveDue || nowNs - changedNs >= FIRST_INVITATION_NS) {
+      long turns = Math.min((nowNs - invitedNs) / NS_BETWEEN_INVITATIONS, MOST_INVITATIONS_AT_ONCE);
+      invitedNs = nowNs;
+      boolean ignoresRoom = isMoveDue && !isComplete();
+      tell(uninvited, ignoresRoom ? turns : Math.min(turns, Math.ceilDiv(log.standbyRoom(), PARTS_OF_ROOM)), true);
+    }
+  }
+
+  private void tell(SequencedSet<Client> queue, long most, boolean hasRoom) {
+    if (!queue.isEmpty()) {
+      byte[] notice = new Reply.StandByAt(backup, hasRoom).encode();
+      for (int told = 0; told < most && !queue.isEmpty(); told++) {
+        queue.removeFirst().send(notice);
       }
     }
   }
@@ -98,6 +127,6 @@ final class StandbyRoll {
   boolean isComplete() {
     return 100L * parked.size() >= 99L * willing.size()
         || context.monotonicNs() - changedNs
-            > PATIENCE_NS + 2 * NS_BETWEEN_NOTICES * willing.size();
+            > PATIENCE_NS + 2 * NS_BETWEEN_INVITATIONS * willing.size();
   }
 }

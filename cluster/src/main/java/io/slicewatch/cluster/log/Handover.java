@@ -61,7 +61,7 @@ final class Handover {
       primary.isMovePrepared =
           misplacedTicks > 0
               && wanted.getFirst() == site.peer()
-              && !primary.owner().isReadyToHandOver();
+              && !primary.owner().prepareHandOver();
     }
     misplacedTicks = replica.isMovePrepared ? 0 : misplacedTicks;
     if (replica.watch().suspects()) {

@@ -27,6 +27,11 @@ public interface Log {
   /** Whether the backup still follows this primary, as of half a second ago. */
   boolean isInTouch();
 
+  /** How many more standby connections the backup has room for. */
+  default int standbyRoom() {
+    return Integer.MAX_VALUE;
+  }
+
   /** The end that the log last lost, if it has ever gone on from a restored disk. */
   default @Nullable Loss lastLoss() {
     return null;

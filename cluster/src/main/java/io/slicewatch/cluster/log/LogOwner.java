@@ -36,8 +36,8 @@ public interface LogOwner {
     return false;
   }
 
-  /** Whether its clients are ready for the backup to take over. It must not say no for ever. */
-  default boolean isReadyToHandOver() {
+  /** Readies its clients for the backup to take over, and tells whether they are. It must not say no for ever. */
+  default boolean prepareHandOver() {
     return true;
   }
 

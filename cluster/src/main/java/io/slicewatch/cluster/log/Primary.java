@@ -30,7 +30,8 @@ final class Primary extends Replica implements Log {
   private boolean fenced;
   private long backupSynced;
   private long backupFreeBytes = Long.MAX_VALUE;
-  private long bytesSinceHead;
+  private int standbyRoom;
+private long bytesSinceHead;
   private int ticksSinceResend = RESEND_EVERY_TICKS;
   private boolean leading = true;
 
@@ -106,7 +107,12 @@ final class Primary extends Replica implements Log {
   }
 
   @Override
-  public boolean isInTouch() {
+  public int standbyRoom() {
+return isInTouch() ? standbyRoom : 0;
+}
+
+@Override
+public boolean isInTouch() {
     return !fenced && watch.hearsPeer();
   }
 
@@ -149,6 +155,7 @@ final class Primary extends Replica implements Log {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
       backupFreeBytes = synced.freeBytes();
+standbyRoom = synced.standbyRoom();
       disks.backupTakes(synced.syncTicks());
       commit();
     } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {

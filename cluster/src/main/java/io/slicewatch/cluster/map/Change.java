@@ -6,7 +6,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change of rules or lanes. Every lane logs a marker and reports its time; the controller then
+ * A change of rules, lanes or level. Every lane logs a marker and reports its time; the controller then
  * fixes {@code effectiveNs}; every lane reports which event types it accepted before that time; and
  * then the change is in force.
  *
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
+ * @param level the cluster's {@linkplain Release level} from this change on
  */
 public record Change(
     int number,
@@ -38,12 +39,14 @@ public record Change(
     Set<String> typesBefore,
     boolean inForce,
     boolean adjusts,
-    boolean placesByOwnKey) {
+    boolean placesByOwnKey,
+ int level) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  /** Earlier releases stored no early stops or suspensions. */
-  public Change {
+  /** Earlier releases stored no early stops, suspensions or level. */
+public Change {
+level = Math.max(level, Release.FIRST_LEVEL);
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
     suspended = Objects.requireNonNullElse(suspended, Map.of());
   }
@@ -68,7 +71,7 @@ public record Change(
         typesBefore,
         inForce,
         true,
-        true);
+        true, Release.highestLevel());
   }
 
   /** The size of some rule files. */
@@ -89,7 +92,7 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey, level);
   }
 
   public Change decidedAt(long timeNs) {
@@ -105,7 +108,7 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey, level);
   }
 
   public Change putInForce(Set<String> types) {
@@ -121,6 +124,6 @@ public record Change(
         types,
         true,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey, level);
   }
 }

@@ -125,6 +125,20 @@ public record ClusterMap(
     return changes.getLast().inForce() ? changes.getLast() : changes.get(changes.size() - 2);
   }
 
+  /** The {@linkplain Release level} at which to send and store. Every node can read that. */
+  public int level() {
+    return inForce().level();
+  }
+
+  /** The level at which to judge an event time, so that twins and replays agree. It is final for any time that a shard with this map can reach. */
+  public int levelAt(long timeNs) {
+    return changes.reversed().stream()
+        .filter(change -> change.inForce() && change.effectiveNs() <= timeNs)
+        .findFirst()
+        .orElse(changes.getFirst())
+        .level();
+  }
+
   public @Nullable ShardCopy shard(long id) {
     return SHARDS.find(shards, id);
   }

@@ -29,8 +29,10 @@ public record Member(
     boolean up,
     boolean draining,
     boolean shunned,
-    Fitness fitness) {
-  public static final long NO_BOOT = 0;
+    Fitness fitness,
+ Abilities abilities) {
+
+ public static final long NO_BOOT = 0;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
@@ -47,16 +49,34 @@ public record Member(
     STOPPING
   }
 
-  /** Maps that older releases stored have neither a zone nor a fitness. */
+  /**
+   * What a node's latest process can do.
+   *
+   * @param release its version and commit, for people
+   * @param level the highest {@linkplain Release level} that it supports
+   * @param maxSources how many connections to lanes its open files and memory allow
+   */
+  public record Abilities(String release, int level, int maxSources) {
+    /** Those of a node that has not been heard yet, and may hold 20,000 files. */
+    public static final Abilities UNKNOWN = new Abilities("", 0, 17_500);
+
+    /** Those of this release. */
+    public static Abilities own(int maxSources) {
+      return new Abilities(Release.name(), Release.highestLevel(), maxSources);
+    }
+  }
+
+  /** Maps that older releases stored have no zone, fitness or abilities. */
   public Member {
     zone = Objects.requireNonNullElse(zone, "");
     fitness = Objects.requireNonNullElse(fitness, Fitness.FIT);
+abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
   }
 
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
     return new Member(
-        id, endpoint, machine, "", cores, memoryBytes, 0, NO_BOOT, true, false, false, Fitness.FIT);
+        id, endpoint, machine, "", cores, memoryBytes, 0, NO_BOOT, true, false, false, Fitness.FIT, Abilities.UNKNOWN);
   }
 
   public Member withState(boolean isUp, boolean isDraining) {
@@ -88,27 +108,30 @@ public record Member(
         bootId,
         isUp,
         isDraining,
-        isShunned,
-        fit);
+        isShunned, fit, abilities);
   }
 
   public Member withBoot(long newBootId) {
-    return withIdentity(machine, zone, folderId, newBootId);
+    return withIdentity(machine, zone, folderId, newBootId, abilities);
   }
 
   public Member withFolder(long newFolderId) {
-    return withIdentity(machine, zone, newFolderId, bootId);
+    return withIdentity(machine, zone, newFolderId, bootId, abilities);
   }
 
   public Member withMachine(String name) {
-    return withIdentity(name, zone, folderId, bootId);
+    return withIdentity(name, zone, folderId, bootId, abilities);
   }
 
   public Member withZone(String name) {
-    return withIdentity(machine, name, folderId, bootId);
+    return withIdentity(machine, name, folderId, bootId, abilities);
   }
 
-  private Member withIdentity(String host, String place, long folder, long boot) {
+  public Member with(Abilities now) {
+    return withIdentity(machine, zone, folderId, bootId, now);
+  }
+
+  private Member withIdentity(String host, String place, long folder, long boot, Abilities able) {
     return new Member(
         id,
         endpoint,
@@ -119,13 +142,11 @@ public record Member(
         folder,
         boot,
         up,
-        draining,
-        shunned,
-        fitness);
-  }
+        draining, shunned, fitness, able);
+}
 
-  /**
-   * A new folder takes a member's ID only at its address, and a member moves only with its folder.
+/**
+ * A new folder takes a member's ID only at its address, and a member moves only with its folder.
    */
   public boolean hasReplaced(Member other) {
     return hasOtherFolderThan(other) && !endpoint.equals(other.endpoint);

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.control.ControlMessage.Pong;
 import io.slicewatch.cluster.control.ControlMessage.Ping;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -21,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that loses packets, or keeps stalling, looks to itself just as if its partner did. But
  * all of its links are late, and only one of its partner's. A node takes the blame only if its
  * answers are late again and again, so one long pause, which is a failover's business, condemns
- * nobody.
+ * nobody. Nor do short waits for a core, at either end: they hardly delay an alert, and to move a busy node's logs would only make the next node as busy.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
   private static final int ROUNDS_OF_A_DOUBT = 100;
   private static final int BYSTANDERS = 3;
   private static final int MOST_DOUBTED = 8;
+
+  /** A longer round shows that the process was held up. */
+  private static final long LONGEST_PROMPT_ROUND_NS = ROUND_NS * 6 / 5;
 
   /** The last 50 rounds count. */
   private static final long WINDOW = (1L << 50) - 1;
@@ -48,7 +52,10 @@ final class LinkTimer {
     /** The same, set if late answers came. After one long pause they all come together. */
     long lapsed;
 
-    int rounds;
+    /** Those lapses that no short wait for a core explains. */
+long faults;
+
+int rounds;
     boolean isAnswered = true;
 
     /** For how many more rounds this node doubts the other, and the other this one. */
@@ -84,7 +91,8 @@ final class LinkTimer {
   private Context.@Nullable Timer timer;
   private final long startNs;
   private long round;
-  private boolean hasFinding;
+  private long lastHeldUpRound = -1;
+private boolean hasFinding;
   private long tickedNs;
 
   LinkTimer(Context context, Supplier<@Nullable ClusterMap> map, Runnable onFinding) {
@@ -116,11 +124,21 @@ final class LinkTimer {
     return Optional.of(links.computeIfAbsent(node, _ -> new Link()));
   }
 
-  void answered(int node, long itsRound) {
+  Pong answer(Ping ping) {
+    return new Pong(ping.round(), wasHeldUpSince(round - 1));
+  }
+
+  private boolean wasHeldUpSince(long earlierRound) {
+    return timer != null && (lastHeldUpRound >= earlierRound || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS);
+  }
+
+  void answered(int node, Pong pong) {
     Link link = links.get(node);
     if (link != null) {
-      link.isAnswered |= itsRound == round;
-      link.lapsed |= itsRound == round ? 0 : 1;
+      boolean isLate = pong.round() != round;
+link.isAnswered |= !isLate;
+link.lapsed |= isLate ? 1 : 0;
+link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 : 0;
     }
   }
 
@@ -141,10 +159,10 @@ final class LinkTimer {
         links.values().stream()
             .filter(link -> Long.bitCount(link.missed | link.lapsed) > 2)
             .toList();
-    long lapsed = poor.stream().mapToLong(link -> link.lapsed).reduce(0, (all, one) -> all | one);
+    long faults = poor.stream().mapToLong(link -> link.faults).reduce(0, (all, one) -> all | one);
     return poor.size() >= 2
         && 2 * poor.size() > links.size()
-        && Long.bitCount(lapsed) >= LAPSES_OF_A_SLOW_NODE
+        && Long.bitCount(faults) >= LAPSES_OF_A_SLOW_NODE
         && context.monotonicNs() - startNs > COLD_NS;
   }
 
@@ -165,11 +183,13 @@ final class LinkTimer {
     links.keySet().removeIf(node -> known == null || !known.isUp(node));
     long nowNs = context.monotonicNs();
     boolean hasStalled = nowNs - tickedNs > 3 * ROUND_NS;
-    tickedNs = nowNs;
+    lastHeldUpRound = nowNs - tickedNs > LONGEST_PROMPT_ROUND_NS ? round : lastHeldUpRound;
+tickedNs = nowNs;
     for (Link link : links.values()) {
       // A node that stood still was late to everyone, though its own pings may not show it.
       link.lapsed = (link.lapsed | (hasStalled ? 1 : 0)) << 1 & WINDOW;
-      link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
+      link.faults = (link.faults | (hasStalled ? 1 : 0)) << 1 & WINDOW;
+link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
       link.rounds++;
       link.isAnswered = false;
       link.doubtsFor = Math.max(0, link.doubtsFor - 1);

@@ -107,7 +107,7 @@ public final class NodeAgent implements Actor {
     long bootId = context.random().nextLong(1, Long.MAX_VALUE);
     this.context = context;
     this.config = config;
-    this.self = config.self().withBoot(bootId);
+    this.self = config.self().withBoot(bootId).with(Member.Abilities.own(config.self().abilities().maxSources()));
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs, context::uptime);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
@@ -187,7 +187,7 @@ public final class NodeAgent implements Actor {
       case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
       case ControlMessage.Stumbled stumbled -> takeStumble(from, stumbled.node());
       case ControlMessage.Ping ping -> takePing(from, ping);
-      case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong.round());
+      case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong);
       case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
       case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
@@ -204,7 +204,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePing(Address from, ControlMessage.Ping ping) {
-    context.send(from, new ControlMessage.Pong(ping.round()));
+    context.send(from, linkTimer.answer(ping));
     if (ping.doubts()) {
       linkTimer.doubtedBy(from.node());
     }

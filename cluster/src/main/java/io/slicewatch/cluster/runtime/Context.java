@@ -87,4 +87,9 @@ public interface Context {
   default boolean keepsClientsWaiting() {
     return false;
   }
+
+  /** How many more standby connections this node has room for. */
+  default int standbyRoom() {
+    return Integer.MAX_VALUE;
+  }
 }

@@ -243,8 +243,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void doubtPrimary() {
-    if (standby.parkedAt().isEmpty()
-        || platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS) {
+    if (platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
   }
@@ -300,8 +299,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean awaitsPromotion() {
-    return !address.isEmpty()
-        && address.equals(standby.parkedAt())
+    return standby.leadsTo(address)
         && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
   }
 
@@ -402,7 +400,7 @@ final class LaneConnection implements Platform.Listener {
         reportStandby();
       }
     } else if (reply instanceof Reply.StandByAt backup) {
-      standby.follow(backup.address());
+      standby.follow(backup);
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
       observe(time.clock());

@@ -30,6 +30,11 @@ final class SideConnection implements Platform.Listener {
     onEnd = task;
   }
 
+  /** Whether the node has taken the connection, or this process is still preparing it. */
+  boolean isTaken() {
+    return socket.isEstablished() || socket.isComputing();
+  }
+
   void askTime() {
     socket.send(new Request.AskTime(platform.monotonicNs()).encode());
   }

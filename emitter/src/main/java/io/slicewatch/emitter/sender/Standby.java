@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * Keeps an idle connection to a lane's backup, which says on it when it has become the primary.
  *
  * <p>A failover then needs no search and no handshake. With thousands of sources, those take
- * several times as long as all the rest.
+ * several times as long as all the rest. If the backup has no room to spare, the connection is made when the primary seems to fail, while the backup is still making sure of that.
  */
 final class Standby {
   /** Firewalls forget an idle connection, some after only a minute. */
   private static final long KEEP_ALIVE_NS = 25_000_000_000L;
 
-  // A backup that has no room refuses, and each try costs it a handshake.
+  private static final long URGENT_RETRY_NS = 1_000_000_000L;
+
+// A backup that has no room refuses, and each try costs it a handshake.
   private static final long FIRST_RETRY_NS = 5_000_000_000L;
   private static final long LONGEST_RETRY_NS = 320_000_000_000L;
 
@@ -32,7 +34,9 @@ final class Standby {
   private @Nullable SideConnection socket;
   private State state = State.NONE;
   private String address = "";
-  private boolean awaitsAnswer;
+  private boolean isInvited;
+private boolean awaitsAnswer;
+private long dialledNs;
   private long retryNs;
   private long dueNs;
 
@@ -40,6 +44,7 @@ final class Standby {
     this.sender = sender;
     this.lane = lane;
     this.owner = owner;
+this.dialledNs = sender.nowNs() - URGENT_RETRY_NS;
   }
 
   /** Returns the address of the backup that holds the connection, or an empty string. */
@@ -47,18 +52,35 @@ final class Standby {
     return state == State.PARKED ? address : "";
   }
 
+  /** Returns whether a connection to this node is open or on its way. */
+  boolean leadsTo(String node) {
+    return socket != null && address.equals(node);
+  }
+
   /** Takes the primary's word for where its backup is. */
-  void follow(String backup) {
-    if (socket == null || !backup.equals(address)) {
+  void follow(Reply.StandByAt backup) {
+    if (socket == null || !backup.address().equals(address)) {
       end();
-      address = backup;
+      address = backup.address();
       retryNs = FIRST_RETRY_NS;
-      dial();
+      isInvited = backup.hasRoom();
+      if (isInvited) {
+        dial();
+      }
     }
   }
 
+  /** The primary seems to have failed. Returns whether the backup will tell if it takes over. */
+  boolean awaitTakeOver() {
+    if (socket == null && !address.isEmpty() && sender.nowNs() - dialledNs >= URGENT_RETRY_NS) {
+      dial();
+    }
+    return socket != null
+        && (state != State.DIALLING || socket.isTaken() || sender.nowNs() - dialledNs < Protocol.PERIOD_NS);
+  }
+
   void tick() {
-    if (address.isEmpty() || sender.nowNs() - dueNs < 0) {
+    if ((socket == null && !isInvited) || sender.nowNs() - dueNs < 0) {
       return;
     }
     if (socket == null) {
@@ -86,12 +108,14 @@ final class Standby {
   void end() {
     close();
     address = "";
+isInvited = false;
   }
 
   private void dial() {
     socket = new SideConnection(sender.platform(), address, Protocol.standbyFor(lane), this::heard);
     socket.onEnd(this::retryLater);
     state = State.DIALLING;
+dialledNs = sender.nowNs();
     expectAnswer();
   }
 
@@ -127,6 +151,8 @@ final class Standby {
     dueNs = sender.nowNs() + retryNs + sender.randomBelow(retryNs);
     retryNs = Math.min(4 * retryNs, LONGEST_RETRY_NS);
     if (wasParked) {
+// The backup may have needed the room. The primary says when it has some again.
+isInvited = false;
       owner.reportStandby();
     }
   }

@@ -270,7 +270,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private boolean takeSeat(Channel channel, int lane) {
     return Protocol.isStandby(lane)
-        ? seats.takeForStandby(channel, lane)
+        ? seats.takeForStandby(channel, lane, services.listeners()::hasPromoted)
         : lane == Protocol.DIRECTORY
             || seats.takeForLane(channel, services.listeners()::hasPromoted);
   }

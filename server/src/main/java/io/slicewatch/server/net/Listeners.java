@@ -1,5 +1,7 @@
 package io.slicewatch.server.net;
 
+import java.util.function.IntSupplier;
+import java.util.function.IntPredicate;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.wire.Protocol;
@@ -11,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Listeners {
   private final Map<Integer, Listening> byLane = new ConcurrentHashMap<>();
   final WaitingClients waiting = new WaitingClients();
+
+  volatile IntSupplier standbyRoom = () -> 0;
+
+  /** How many more standby connections the node has room for. */
+  public int standbyRoom() {
+    return standbyRoom.getAsInt();
+  }
 
   /** Whether a client has waited long for its turn to say whom it wants. */
   public boolean keepClientsWaiting() {
@@ -36,10 +45,10 @@ public final class Listeners {
     return byLane.containsKey(standbyNumber - Protocol.standbyFor(0));
   }
 
-  /** Has each lane close one of the standby connections that wait here. */
-  void makeRoom() {
+  /** Has each of some lanes close one of the standby connections that wait here. */
+  void makeRoom(IntPredicate givesWay) {
     byLane.forEach((lane, listening) -> {
-      if (Protocol.isStandby(lane)) {
+      if (Protocol.isStandby(lane) && givesWay.test(lane)) {
         listening.tell(ClientListener::makeRoom);
       }
     });

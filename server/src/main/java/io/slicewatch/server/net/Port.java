@@ -77,6 +77,7 @@ public final class Port implements AutoCloseable {
   public void serve(Services takers) {
     handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
+takers.listeners().standbyRoom = seats::standbyRoom;
     server.config().setAutoRead(true);
   }
 
@@ -103,7 +104,12 @@ public final class Port implements AutoCloseable {
     return seats.taken();
   }
 
-  public boolean turnsSourcesAway() {
+  /** How many connections to lanes the node can hold. */
+public int maxSources() {
+return seats.maxSources();
+}
+
+public boolean turnsSourcesAway() {
     return seats.turnsSourcesAway();
   }
 
@@ -132,7 +138,7 @@ public final class Port implements AutoCloseable {
       var _ = loop.register(channel);
       seats.take(channel);
       if (seats.needsStandbysClosed()) {
-        requireNonNull(services).listeners().makeRoom();
+        requireNonNull(services).listeners().makeRoom(seats::givesWay);
       }
     }
 

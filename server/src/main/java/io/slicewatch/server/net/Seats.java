@@ -17,15 +17,18 @@ import java.util.function.IntPredicate;
  * nothing, however many, keep nobody else out. Sources cannot have all of the clients' either, so a
  * node that they have filled still answers {@code status}, a node that joins, and the directory.
  *
- * <p>Standby connections get only what nothing else needs, and are closed as others come.
+ * <p>Standby connections are invited only into what nothing else needs, and are closed as others come. Those that come uninvited have lost their primary, so their lane's are closed last.
  */
 final class Seats {
   private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
 
-  private final AtomicInteger taken = new AtomicInteger();
+  private static final long ARRIVING_NS = Duration.ofSeconds(3).toNanos();
+
+private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
   private final Map<Integer, Integer> standbys = new ConcurrentHashMap<>();
-  private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
+  private final Map<Integer, Long> lastStandbyNs = new ConcurrentHashMap<>();
+private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
@@ -78,11 +81,7 @@ final class Seats {
    * @param isPromoted whether the standby connections with a lane number have become that lane's
    */
   boolean takeForLane(Channel channel, IntPredicate isPromoted) {
-    int promoted =
-        standbys.entrySet().stream()
-            .mapToInt(lane -> isPromoted.test(lane.getKey()) ? lane.getValue() : 0)
-            .sum();
-    boolean room = sources.incrementAndGet() + promoted <= maxSources;
+    boolean room = sources.incrementAndGet() + standbysOf(isPromoted) <= maxSources;
     if (room) {
       Sockets.when(channel.closeFuture(), _ -> sources.decrementAndGet());
     } else {
@@ -92,9 +91,14 @@ final class Seats {
     return room;
   }
 
-  /** Counts a connection as a standby until it closes, if there is room to spare. */
-  boolean takeForStandby(Channel channel, int laneNumber) {
-    boolean room = taken.get() <= maxWithStandbys;
+  private int standbysOf(IntPredicate lanes) {
+    return standbys.entrySet().stream().mapToInt(lane -> lanes.test(lane.getKey()) ? lane.getValue() : 0).sum();
+  }
+
+  /** Counts a connection as a standby until it closes, if there would be room for it as a source. */
+  boolean takeForStandby(Channel channel, int laneNumber, IntPredicate isPromoted) {
+    lastStandbyNs.put(laneNumber, System.nanoTime());
+    boolean room = sources.get() + standbysOf(isPromoted.or(lane -> lane == laneNumber)) < maxSources;
     if (room) {
       standbys.merge(laneNumber, 1, Integer::sum);
       Sockets.when(
@@ -102,6 +106,20 @@ final class Seats {
           _ -> standbys.computeIfPresent(laneNumber, (_, count) -> count == 1 ? null : count - 1));
     }
     return room;
+  }
+
+  int standbyRoom() {
+    return Math.clamp(maxWithStandbys - taken.get(), 0, Integer.MAX_VALUE);
+  }
+
+  int maxSources() {
+    return Math.clamp(maxSources, 0, Integer.MAX_VALUE);
+  }
+
+  /** Whether a lane is among those that close a standby connection, when some must. */
+  boolean givesWay(int laneNumber) {
+    Long lastNs = lastStandbyNs.get(laneNumber);
+    return lastNs != null && (System.nanoTime() - lastNs > ARRIVING_NS || taken.get() > (maxSources + crowded) / 2);
   }
 
   boolean needsStandbysClosed() {

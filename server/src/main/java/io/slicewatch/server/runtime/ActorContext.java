@@ -230,7 +230,12 @@ final class ActorContext implements Context {
   }
 
   @Override
-  public boolean keepsClientsWaiting() {
+  public int standbyRoom() {
+return runtime.listeners().standbyRoom();
+}
+
+@Override
+public boolean keepsClientsWaiting() {
     return runtime.listeners().keepClientsWaiting();
   }
 }

@@ -213,7 +213,12 @@ final class FakeContext implements Context {
   }
 
   @Override
-  public boolean findsNoProcessAt(int node) {
+  public int standbyRoom() {
+return host.full ? 0 : Integer.MAX_VALUE;
+}
+
+@Override
+public boolean findsNoProcessAt(int node) {
     Host other = world.findHost(node);
     return other != null
         && other.wasKilled

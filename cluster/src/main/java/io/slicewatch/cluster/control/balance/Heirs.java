@@ -15,11 +15,11 @@ import java.util.Map;
  * sources, for which every rule then waits, so it hands a lane to its backup at once.
  */
 public final class Heirs {
-  /** A process may hold 20,000 files, and a node keeps 2,500 of them from sources. */
-  static final int MOST_CONNECTIONS = 17_000;
+  /** A node is overfull a little before it turns sources away. */
+  private static final double MOST_OF_ROOM = 0.97;
 
-  /** It hardly matters who inherits a lane with fewer. */
-  private static final int LEAST_CONNECTIONS = 1_000;
+  /** It hardly matters who inherits a lane that takes less of its backup's room. */
+  private static final double LEAST_OF_ROOM = 0.06;
 
   private final Plan plan;
   private final List<LogChain> lanes;
@@ -52,16 +52,14 @@ public final class Heirs {
 
   private boolean isMovable(LogChain lane) {
     List<Integer> pair = lane.candidates().subList(0, 2);
-    return connections(lane) >= LEAST_CONNECTIONS
-        && pair.equals(lane.open().holders())
-        && pair.stream().allMatch(plan::isAvailable);
+    return pair.equals(lane.open().holders()) && pair.stream().allMatch(plan::isAvailable) && connections(lane) >= LEAST_OF_ROOM * roomOf(backup(lane));
   }
 
   private boolean relieveOverfull(List<LogChain> movable) {
     LogChain lane =
         movable.stream()
-            .filter(each -> servedBy(primary(each)) > MOST_CONNECTIONS)
-            .filter(each -> servedBy(backup(each)) + connections(each) <= MOST_CONNECTIONS)
+            .filter(each -> servedBy(primary(each)) > roomOf(primary(each)))
+            .filter(each -> servedBy(backup(each)) + connections(each) <= roomOf(backup(each)))
             .min(Comparator.comparingInt(each -> servedBy(backup(each)) + connections(each)))
             .orElse(null);
     if (lane != null) {
@@ -76,7 +74,7 @@ public final class Heirs {
       int primary = primary(lane);
       int now = afterLossOf(primary, backup(lane));
       boolean alone = now == servedBy(backup(lane)) + connections(lane);
-      if (alone && now <= MOST_CONNECTIONS) {
+      if (alone && now <= roomOf(backup(lane))) {
         continue;
       }
       Integer heir =
@@ -100,7 +98,11 @@ public final class Heirs {
     return servedBy(heir) + byPair.getOrDefault(List.of(lost, heir), 0);
   }
 
-  private int servedBy(int node) {
+  private int roomOf(int node) {
+return (int) (MOST_OF_ROOM * plan.member(node).abilities().maxSources());
+}
+
+private int servedBy(int node) {
     return served.getOrDefault(node, 0);
   }
 
