@@ -442,7 +442,9 @@ final class Primary implements ClientListener {
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
     // Under a stream of posts one entry is nearly always in flight, and those move no frontier.
     long inFlight = draft.entriesInFlight();
-    boolean due = (stale && inFlight <= 1) || (draft.waitingReplies() > 0 && inFlight == 0);
+    // Nor does one that is written while newcomers are awaited, as after each slow commit.
+    int mostInFlight = watch.waitsForNewcomers() ? 0 : 1;
+    boolean due = (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));

@@ -94,10 +94,29 @@ final class CostOfRacesTest {
             "j7 unanswered true", "new unanswered false", "j1008 closed false");
   }
 
+  /** The alarm is in the log's first entry, in which this parent has yet to become busy. */
   @Test
   void aRuleWithManyRacesHoldsUpNoOther() {
+    for (int i = 0; i < 2000; i++) {
+      emit(i / 2, "shop", "open", "parent", "j" + i % 300);
+    }
+    for (int i = 0; i < 400; i++) {
+      emit(5L * i, "bank", "freeze", "parent", "");
+      emit(5L * i + 1, "desk", "thaw", "parent", "");
+    }
+
+    assertAlarmComesManyTurnsEarlier(400, 1000);
+  }
+
+  @Test
+  void norDoesOneWhoseParentsNeverBecomeBusy() {
     raceOverChildren();
-    emit(1500, "desk", "alarm", "other", "");
+
+    assertAlarmComesManyTurnsEarlier(1500, 200);
+  }
+
+  private void assertAlarmComesManyTurnsEarlier(long alarmMs, int stepsPerTurn) {
+    emit(alarmMs, "desk", "alarm", "other", "");
     List<Long> cutsNs = new ArrayList<>();
 
     RacingShards run =
@@ -105,10 +124,10 @@ final class CostOfRacesTest {
             FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }",
             60_000);
     run.inTurns(
-            200, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
+            stepsPerTurn, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
         .whole();
 
-    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(1500)).hasSizeGreaterThan(10);
+    assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(alarmMs)).hasSizeGreaterThan(10);
     assertThat(cutsNs.getLast()).isGreaterThan(at(50_000));
   }
 
