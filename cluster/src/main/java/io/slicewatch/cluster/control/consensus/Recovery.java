@@ -4,6 +4,7 @@ import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.log.ServedSegment;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Member;
@@ -14,6 +15,7 @@ import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +62,7 @@ final class Recovery {
   private final Context context;
   private final Supplier<Standing> self;
   private final Map<Integer, Heard> heard = new TreeMap<>();
+  private final Map<Seat, List<ServedSegment>> served = new LinkedHashMap<>();
   private @Nullable Attempt attempt;
 
   Recovery(Context context, Supplier<Standing> self) {
@@ -76,9 +79,26 @@ final class Recovery {
     heard.put(standing.node(), new Heard(standing, context.monotonicNs()));
   }
 
+  /** Asks all members what an override must take account of. */
+  void prepareOverride(Collection<Integer> members) {
+    probe(members);
+    members.forEach(node -> send(node, new RecoveryMessage.AskServed()));
+  }
+
+  void takeServed(RecoveryMessage.Served answer) {
+    served.put(answer.standing().process(), answer.segments());
+  }
+
+  /** Whether each node that answers has searched its disk, unless that disk is stalled. */
+  boolean knowsServedSegments() {
+    return standings().values().stream()
+        .allMatch(each -> each.stalled() || served.containsKey(each.process()));
+  }
+
   /** Standings from before a generation began say nothing about it. */
   void forget() {
     heard.clear();
+    served.clear();
     attempt = null;
   }
 
@@ -163,6 +183,9 @@ final class Recovery {
   private void begin(Attempt done, Standing newest, Collection<Standing> all) {
     PackedMap packed = Objects.requireNonNull(done.answers.get(newest.node())).newest();
     ClusterMap map = Objects.requireNonNull(packed).unpack();
+    if (done.fork != null) {
+      map = ServedSegment.restore(map, served.values().stream().flatMap(List::stream).toList());
+    }
     List<Integer> voters = map.voters();
     List<Seat> seats =
         all.stream()
