@@ -444,7 +444,8 @@ final class Primary implements ClientListener {
     long inFlight = draft.entriesInFlight();
     // Nor does one that is written while newcomers are awaited, as after each slow commit.
     int mostInFlight = watch.waitsForNewcomers() ? 0 : 1;
-    boolean due = (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
+    boolean due =
+        (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       if (ChangeMarks.isDue(map, draft.state().frontier())) {
         postedSources.declareToAll(marks.newestTypes(map));

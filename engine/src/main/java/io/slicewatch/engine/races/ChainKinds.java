@@ -34,7 +34,6 @@ final class ChainKinds {
 
   private final IntFunction<RuleRaces> ofRule;
   private final Map<List<Integer>, Kind> kinds = new HashMap<>();
-  private final Map<Integer, int[]> rivalsByKeySet = new HashMap<>();
   private final List<KeySet> present = new ArrayList<>();
 
   ChainKinds(IntFunction<RuleRaces> ofRule) {
@@ -50,48 +49,13 @@ final class ChainKinds {
         present.add(keySet);
       }
     }
-    return kindOf(present);
-  }
-
-  /** Returns the IDs of the key sets with which one may race to some effect, itself included. */
-  int[] rivals(KeyLinks links, int keySet) {
-    return rivalsByKeySet.computeIfAbsent(
-        keySet,
-        _ ->
-            links.keySet(keySet).uses.stream()
-                .flatMap(use -> use.route().rule().routes().stream())
-                .map(route -> route.type().index())
-                .distinct()
-                .flatMap(type -> links.keySetsOf(type).stream())
-                .filter(other -> areRivals(links.keySet(keySet), other))
-                .mapToInt(other -> other.id)
-                .toArray());
-  }
-
-  private boolean areRivals(KeySet one, KeySet other) {
-    for (Use use : one.uses) {
-      for (Use another : other.uses) {
-        if (use.mask() == another.mask() && use.route().rule().equals(another.route().rule())) {
-          int[] pair = {use.route().trigger(), another.route().trigger()};
-          Contest contest = contest(ofRule.apply(use.route().rule().index()), use.mask(), pair);
-          if ((use.route().mask() & another.route().mask()) == use.mask()
-              && (contest.startsTimers || !contest.pairs.isEmpty())) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  private Kind kindOf(List<KeySet> keySets) {
-    List<Integer> ids = new ArrayList<>(keySets.size());
-    keySets.forEach(keySet -> ids.add(keySet.id));
+    List<Integer> ids = new ArrayList<>(present.size());
+    present.forEach(keySet -> ids.add(keySet.id));
     Collections.sort(ids);
     if (kinds.size() == MOST_KINDS) {
       kinds.clear();
     }
-    return kinds.computeIfAbsent(ids, _ -> newKind(keySets));
+    return kinds.computeIfAbsent(ids, _ -> newKind(present));
   }
 
   private Kind newKind(List<KeySet> keySets) {

@@ -4,31 +4,26 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.races.KeyLinks.KeySet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /**
  * Chains a block's {@link KeyLinks} that have the same hash. A chain may hold keys that only hash
  * alike.
- *
- * <p>Usually few chains are wanted, and each is found by one pass over the hashes. That is far
- * cheaper than a table of all of them, which is built only once many have been asked for.
  */
 final class KeyChains {
   static final int NONE = -1;
 
-  private static final int MOST_PASSES = 48;
-
   final KeyLinks links;
 
+  private final BitSet lastOfSeveral = new BitSet();
   private EventBlock block = new EventBlock(0);
   private int[] previous = {};
-  private final int[] passedHashes = new int[MOST_PASSES];
-  private final int[] passedLasts = new int[MOST_PASSES];
-  private int passes;
-  private boolean hasTable;
 
   /** Each is a chain's hash above one more than its last link, or 0. */
   private long[] slots = {};
+
+  private int slotMask;
 
   KeyChains(KeyLinks links) {
     this.links = links;
@@ -38,8 +33,20 @@ final class KeyChains {
     block = events;
     links.link(events);
     previous = previous.length == links.hashes.length ? previous : new int[links.hashes.length];
-    passes = 0;
-    hasTable = false;
+    slotMask = 4 * Integer.highestOneBit(Math.max(1, links.count)) - 1;
+    slots = slots.length > slotMask ? slots : new long[slotMask + 1];
+    Arrays.fill(slots, 0, slotMask + 1, 0);
+    lastOfSeveral.clear();
+    for (int link = 0; link < links.count; link++) {
+      int hash = links.hashes[link];
+      int slot = slotOf(hash);
+      previous[link] = (int) slots[slot] - 1;
+      slots[slot] = (long) hash << Integer.SIZE | (link + 1);
+      if (previous[link] != NONE) {
+        lastOfSeveral.set(link);
+        lastOfSeveral.clear(previous[link]);
+      }
+    }
   }
 
   EventBlock block() {
@@ -53,69 +60,30 @@ final class KeyChains {
 
   /** The last link of the chain with the hash that {@link Binding#hash} gives, or {@link #NONE}. */
   int last(int hash) {
-    if (!hasTable) {
-      for (int i = 0; i < passes; i++) {
-        if (passedHashes[i] == hash) {
-          return passedLasts[i];
-        }
-      }
-      if (passes < MOST_PASSES) {
-        passedHashes[passes] = hash;
-        passedLasts[passes] = pass(hash);
-        return passedLasts[passes++];
-      }
-      buildTable();
-    }
     return (int) slots[slotOf(hash)] - 1;
   }
 
-  private int pass(int hash) {
-    int[] hashes = links.hashes;
-    int last = NONE;
-    for (int link = 0, count = links.count; link < count; link++) {
-      if (hashes[link] == hash) {
-        previous[link] = last;
-        last = link;
-      }
-    }
-    return last;
-  }
-
-  private void buildTable() {
-    int capacity = 4 * Integer.highestOneBit(Math.max(1, links.count));
-    if (slots.length == capacity) {
-      Arrays.fill(slots, 0);
-    } else {
-      slots = new long[capacity];
-    }
-    for (int link = 0; link < links.count; link++) {
-      int hash = links.hashes[link];
-      int slot = slotOf(hash);
-      previous[link] = (int) slots[slot] - 1;
-      slots[slot] = (long) hash << Integer.SIZE | (link + 1);
-    }
-    hasTable = true;
-  }
-
   private int slotOf(int hash) {
-    int mask = slots.length - 1;
-    int slot = hash & mask;
+    int slot = hash & slotMask;
     while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
-      slot = (slot + 1) & mask;
+      slot = (slot + 1) & slotMask;
     }
     return slot;
   }
 
   /** Visits the last link of each chain that has several. */
   void forEachRepeated(IntConsumer visitor) {
-    if (!hasTable) {
-      buildTable();
+    lastOfSeveral.stream().forEach(visitor);
+  }
+
+  /** Whether the bounds of any two of a chain's events overlap. If so, those of neighbours do. */
+  boolean overlaps(int last) {
+    int link = last;
+    while (previous[link] != NONE
+        && block.latestNs(event(previous[link])) <= block.earliestNs(event(link))) {
+      link = previous[link];
     }
-    for (long slot : slots) {
-      if (slot != 0 && previous[(int) slot - 1] != NONE) {
-        visitor.accept((int) slot - 1);
-      }
-    }
+    return previous[link] != NONE;
   }
 
   /** The link before one that was reached from {@link #last}. */

@@ -53,9 +53,6 @@ final class KeyLinks {
   int[] keySetIds = new int[64];
   int count;
 
-  /** By the ID of a key set, how many links the block has of it. */
-  int[] countByKeySet = {};
-
   private final Engine engine;
   private final Program program;
   private final long firstTop;
@@ -75,7 +72,6 @@ final class KeyLinks {
   /** Links the events of a block that touch the range. Those out of place are left out. */
   void link(EventBlock block) {
     count = 0;
-    Arrays.fill(countByKeySet, 0);
     for (int event = 0; event < block.size(); event++) {
       if (!block.isOutOfPlace(event)) {
         Plan plan = plan(block.type(event));
@@ -118,17 +114,11 @@ final class KeyLinks {
       events[count] = event;
       keySetIds[count] = keySet.id;
       count += isKept;
-      countByKeySet[keySet.id] += isKept;
     }
   }
 
   KeySet keySet(int id) {
     return keySets.get(id);
-  }
-
-  /** The key sets of an event type. */
-  List<KeySet> keySetsOf(int type) {
-    return List.of(plan(type).keySets);
   }
 
   private Plan plan(int type) {
@@ -162,7 +152,6 @@ final class KeyLinks {
       }
     }
     keySets.addAll(byFields.values());
-    countByKeySet = Arrays.copyOf(countByKeySet, keySets.size());
     hashByField = new long[Math.max(hashByField.length, hashed.length)];
     KeySet[] ofType = byFields.values().toArray(KeySet[]::new);
     Plan plan = new Plan(type.fieldTypes(), Arrays.copyOf(hashed, end), ofType);

@@ -49,9 +49,6 @@ final class RaceSearch {
 
   private record Searched(int rule, Binding parent, Kin kin) {}
 
-  /** A rule whose instances that are due by a time have a stretch of the {@link DueKeys}. */
-  private record DueRule(RuleRaces races, long lastNs, int from, int to) {}
-
   /** The rules in which some binding has been {@linkplain RuleRaces#picked picked}. */
   final Set<RuleRaces> picking = new LinkedHashSet<>();
 
@@ -120,18 +117,15 @@ final class RaceSearch {
   }
 
   /** Looks for events that race with each other, or with a timer that another of them starts. */
-  void searchEvents(Overlaps overlaps, ChainKinds kinds, long shortestTimerNs) {
-    for (int hash : overlaps.find(chains.links, block, kinds, mostEarlyNs + mostLateNs)) {
-      int last = chains.last(hash);
-      for (Contest contest : kinds.of(chains, last).contests()) {
-        if (rules.get(contest.rule())) {
-          search(contest, last);
-        }
+  void searchEvents(ChainKinds kinds, long shortestTimerNs) {
+    chains.forEachRepeated(last -> {
+      if (chains.overlaps(last)) {
+        kinds.of(chains, last).contests().forEach(contest -> search(contest, last));
       }
-    }
-    if (spans(cutNs, horizonNs, shortestTimerNs)) {
-      chains.forEachRepeated(last -> searchTimers(last, kinds.of(chains, last).shortestTimerNs()));
-    }
+      if (spans(cutNs, horizonNs, shortestTimerNs)) {
+        searchTimers(last, kinds.of(chains, last).shortestTimerNs());
+      }
+    });
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule.apply(rule);
       if (spans(cutNs, cutNs, races.shortestTimerNs())) {
@@ -188,6 +182,9 @@ final class RaceSearch {
   }
 
   private void search(Contest contest, int last) {
+    if (!rules.get(contest.rule())) {
+      return;
+    }
     RuleRaces races = ofRule.apply(contest.rule());
     Map<Integer, List<Match>> byTrigger = new TreeMap<>();
     for (int link = last; link != KeyChains.NONE; link = chains.previous(link)) {
@@ -317,14 +314,11 @@ final class RaceSearch {
   }
 
   /**
-   * Looks for events that race with the deadlines of instances. Few do, so a rule's instances are
-   * read a second time, in full, only if one has the keys of an event.
+   * Looks for events that race with the deadlines of instances.
    *
    * @param errorNs how far any of a rule's deadlines may be off
    */
-  void searchDeadlines(DueKeys due, ToIntFunction<RuleRaces> errorNs) {
-    due.clear();
-    List<DueRule> dueRules = new ArrayList<>();
+  void searchDeadlines(ToIntFunction<RuleRaces> errorNs) {
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule.apply(rule);
       if (races.shortestTimerNs() == Long.MAX_VALUE) {
@@ -333,42 +327,18 @@ final class RaceSearch {
         untilNs = Math.min(untilNs, Times.plus(horizonNs, -mostErrorNs));
       }
       long lastNs = Times.plus(untilNs, mostLateNs + errorNs.applyAsInt(races));
-      int from = due.count();
-      engine.scanDue(rule, cutNs, lastNs, row -> note(races, row, due));
-      if (due.count() > from) {
-        dueRules.add(new DueRule(races, lastNs, from, due.count()));
-      }
-    }
-    if (dueRules.isEmpty()) {
-      return;
-    }
-    HashFilter shared = due.sharedWith(chains.links);
-    for (DueRule rule : dueRules) {
-      if (due.anyChained(rule.from, rule.to, shared, chains)) {
-        int index = rule.races.rule().index();
-        engine.scanDue(index, cutNs, rule.lastNs, row -> searchDeadline(rule.races, row, shared));
-      }
+      engine.scanDue(rule, cutNs, lastNs, row -> searchDeadline(races, row));
     }
   }
 
-  private void note(RuleRaces races, DueInstance row, DueKeys due) {
+  private void searchDeadline(RuleRaces races, DueInstance row) {
     if (row.deadlineNs() > horizonNs - row.errorNs()) {
       untilNs = Math.min(untilNs, row.deadlineNs() - 1);
     } else if (races.timersStartTimers()) {
       untilNs = Math.min(untilNs, Math.max(row.deadlineNs(), horizonNs - row.errorNs()));
     }
     for (int mask : races.masks()) {
-      if ((mask & ~row.mask()) == 0) {
-        due.add(row.hash(mask));
-      }
-    }
-  }
-
-  private void searchDeadline(RuleRaces races, DueInstance row, HashFilter shared) {
-    for (int mask : races.masks()) {
-      if ((mask & ~row.mask()) == 0
-          && shared.mayHave(row.hash(mask))
-          && chains.last(row.hash(mask)) != KeyChains.NONE) {
+      if ((mask & ~row.mask()) == 0 && chains.last(row.hash(mask)) != KeyChains.NONE) {
         Binding binding = row.binding();
         Span due = Span.around(row.deadlineNs(), row.errorNs());
         Binding keys = binding.project(mask);

@@ -84,8 +84,6 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
-  private Overlaps overlaps = new Overlaps();
-  private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
 
   /** The rules that may have kept bindings. */
@@ -171,8 +169,8 @@ public final class Races implements Lookahead, VerdictSink {
               || races.commutation().isSteeredByTime()
               || races.storedTimes().decidesDeadlines());
     }
-    search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
-    search.searchEvents(overlaps, kinds, shortestTimerNs);
+    search.searchDeadlines(races -> worstErrorNs(races.oldestStartNs(cutNs)));
+    search.searchEvents(kinds, shortestTimerNs);
     search.searchRaced(doubting);
     long untilNs = replay(search, slices, rules, new Stretch(cutNs, search.untilNs(), horizonNs));
     if (untilNs > cutNs) {
@@ -372,8 +370,6 @@ public final class Races implements Lookahead, VerdictSink {
   public void dropArrays() {
     chains = null;
     kinds = new ChainKinds(this::ofRule);
-    overlaps = new Overlaps();
-    dueKeys = new DueKeys();
   }
 
   /** Forgets what the rule's rows have gone past. */

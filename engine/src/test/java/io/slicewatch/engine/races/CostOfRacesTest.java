@@ -124,7 +124,8 @@ final class CostOfRacesTest {
             FREEZES + "event alarm(k: key) rule quiet per k { state s { on alarm fail \"loud\" } }",
             60_000);
     run.inTurns(
-            stepsPerTurn, engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
+            stepsPerTurn,
+            engine -> cutsNs.add(run.verdicts.isEmpty() ? Long.MAX_VALUE : engine.cutNs(0)))
         .whole();
 
     assertThat(cutsNs).filteredOn(cutNs -> cutNs < at(alarmMs)).hasSizeGreaterThan(10);
