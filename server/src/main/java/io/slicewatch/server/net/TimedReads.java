@@ -26,7 +26,9 @@ import java.time.Instant;
 final class TimedReads {
   private static final int SOL_SOCKET = 1;
   private static final int SO_TIMESTAMPNS = 35;
-  private static final int EINTR = 4;
+  private static final int CLOCK_REALTIME = 0;
+ private static final int CLOCK_MONOTONIC_RAW = 4;
+ private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final long SECOND_NS = 1_000_000_000;
 
@@ -43,6 +45,9 @@ final class TimedReads {
   private static final int CMSG_NANOSECONDS = 96;
   private static final int END = 104;
 
+  /** A thread is seldom interrupted between two clocks, and hardly ever this often in a row. */
+  private static final int MOST_TRIES = 3;
+
   private static final MethodHandle RECVMSG =
       Linker.nativeLinker()
           .downcallHandle(
@@ -50,6 +55,14 @@ final class TimedReads {
               FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
               Linker.Option.captureCallState("errno"));
 
+  private static final MethodHandle CLOCK_GETTIME =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+              FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG),
+              Linker.Option.critical(false));
+
+  private final MemorySegment timespec = Arena.ofAuto().allocate(JAVA_LONG, 2);
   private final MemorySegment errno = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
   private final ByteBuffer header = ByteBuffer.allocateDirect(END).order(ByteOrder.nativeOrder());
   private final long headerAddress = MemorySegment.ofBuffer(header).address();
@@ -90,11 +103,25 @@ final class TimedReads {
   }
 
   private long ageOfLastPacket() {
-    Instant now = Instant.now();
-    return ages.leastAgeNs(
-        header.getLong(CMSG_SECONDS) * SECOND_NS + header.getLong(CMSG_NANOSECONDS),
-        now.getEpochSecond() * SECOND_NS + now.getNano(),
-        System.nanoTime());
+    long stampNs = header.getLong(CMSG_SECONDS) * SECOND_NS + header.getLong(CMSG_NANOSECONDS);
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      long beforeNs = nowNs(CLOCK_MONOTONIC_RAW);
+      long wallNs = nowNs(CLOCK_REALTIME);
+      long afterNs = nowNs(CLOCK_MONOTONIC_RAW);
+      if (afterNs - beforeNs <= WallClockAges.READ_WITHIN_NS) {
+        return ages.leastAgeNs(stampNs, wallNs, afterNs);
+      }
+    }
+    return 0;
+  }
+
+  private long nowNs(int clock) {
+    try {
+      CLOCK_GETTIME.invokeExact(clock, timespec.address());
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+    return timespec.getAtIndex(JAVA_LONG, 0) * SECOND_NS + timespec.getAtIndex(JAVA_LONG, 1);
   }
 
   private long recvmsg(int socket) {
