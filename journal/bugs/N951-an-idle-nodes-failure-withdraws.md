@@ -25,6 +25,14 @@ The last word must be newer than what has been judged. So while any lease runs, 
 | Hold for a silent node whether or not posts are coming | An idle node would delay alerts that stand, and a retry may come 10 s later anyway |
 | Withdraw only for the keys that are posted afterwards | It claims to know every retry, as the narrowing did that caused [W10](W10-post-beside-a-cut-off-node.md) |
 
+**On four real nodes,** one client posted 18 true violations a second to one node, and each other node met one fault. Nothing was withdrawn.
+
+| Fault, for 9 s | Posted | Violations | Suspects |
+|---|---|---|---|
+| SIGTERM, and a restart | 512 | 512 | 0 |
+| SIGKILL, and a restart | 541 | 541 | 0 |
+| SIGSTOP | 536 | 188 | 348 |
+
 **Found on the way.** The new timing made `orOneThatLostPowerJustAfterItsAnswerOrBeforeIt` fail. A link that healed delivered a dead process's request for a lease, a minute late, and the node's whole absence became a gap.
 A report that is over 5 s old now counts as a last word only from the process that the lane knows already.
 
