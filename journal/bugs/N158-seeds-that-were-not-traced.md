@@ -45,3 +45,11 @@ Seed 122000925, among 1,200 more, left such a suspect too. All three are in `see
 Of 400 new seeds from 150000000, at `e26fe77`, 399 passed. 150000104 is [N1040](N1040-a-stalled-reading-counts-as-a-retry.md).
 With the sieve on, 399 of 400 from 151000000 passed. 151000390 has a scout's violation and a suspect under a `clock` gap for one step. The sieve is not at fault. With it the seed has another history, in which the suspended source has one more hold of that key,
 whose bound of 1 s spans the deadline. An engine with no sieve makes the same suspect of those three events and that gap. Since [N811](N811-violation-and-suspect-at-a-gaps-end.md), such a bound makes no race.
+
+**Three seeds that failed once, and then passed with other histories,** were replayed at the commits where they had failed. None gave a wrong verdict.
+
+| Seed | At | Cause |
+|---|---|---|
+| 1000000136 | `b7457541` | After an overload, busy links made node after node count as slow. Logs began 76 handovers, and copying them took up to three quarters of all bytes sent, which kept the links busy. The cluster was 113 s behind after 140 s. With only `FitnessReview` taken from `bff19e65`, the traffic is the same up to 20 s, no log is then copied, and it catches up at 39 s |
+| 8211 | `eb5cffdc` | [N835](N835-time-set-with-a-wide-error.md). It passes there with only that fix, but the fix also changes its history |
+| 62000376 | `506a0f97` | The oracle was too strict. The new leader had the votes of four restarted nodes, and a one-way cut kept it from hearing the fifth. Emitters gave the time only within 3.8 ms, where 2 ms are needed, so it rightly guessed. The oracle refused that because some node still had the time. It has not been changed |
