@@ -14,7 +14,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Instant;
 
 /**
  * One thread's reads from sockets on 64-bit Linux, with how long the bytes had waited in the
@@ -27,8 +26,8 @@ final class TimedReads {
   private static final int SOL_SOCKET = 1;
   private static final int SO_TIMESTAMPNS = 35;
   private static final int CLOCK_REALTIME = 0;
- private static final int CLOCK_MONOTONIC_RAW = 4;
- private static final int EINTR = 4;
+  private static final int CLOCK_MONOTONIC_RAW = 4;
+  private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final long SECOND_NS = 1_000_000_000;
 
