@@ -44,4 +44,4 @@ Those with no numbers were weighed by reasoning.
 - Where posts are rare, the silence of a node without a lease becomes a gap only afterwards. Violations of that stretch are raised and then withdrawn, true ones too. See [N951](bugs/N951-an-idle-nodes-failure-withdraws.md).
 - Alerts on posted types come up to 0.3 s later while a lease runs.
 - With syncs of 800 ms, `SlowAnswersTest` now met backpressure, which its client did not expect. That is by chance: of twelve sync times from 720 to 950 ms, 8f41992a turned a post away at two, and this at three.
-  From 800 ms that client now retries, as a real one must, and the test has two slower cases.
+  That client was made to retry, but it was [no chance](bugs/N1081-slow-commits-stop-the-frontier.md), and it no longer does.

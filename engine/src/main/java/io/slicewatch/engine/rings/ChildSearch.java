@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import java.util.Iterator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.paths.RuleFamily;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import java.util.SequencedMap;
  * and no second index entry, and a parent's event costs a cache miss for every thousand rows.
  */
 final class ChildSearch {
-  private static final int MOST_WALKS = 64;
+  private static final int KEPT_WALKS = 64;
 
   /** Reading this many rows costs about what handing one over does. */
   private static final int READS_PER_ROW = 64;
@@ -26,6 +27,11 @@ final class ChildSearch {
   private static final class Walk {
     final Deque<RingPage> left = new ArrayDeque<>();
     long listedAt = -1;
+
+    /** One of its rules, and where that stood when it last wanted this. */
+    int rule;
+
+    long cutNs;
   }
 
   private final RingStore store;
@@ -33,6 +39,8 @@ final class ChildSearch {
 
   /** The last few, finished or not. A filter never forgets, so each spares reading pages again. */
   private final SequencedMap<Wanted, Walk> walks = new LinkedHashMap<>();
+
+  private int walksAfterForgetting;
 
   ChildSearch(RingStore store) {
     this.store = store;
@@ -43,8 +51,10 @@ final class ChildSearch {
     Wanted wanted = new Wanted(family.id, members, parent);
     Walk walk = walks.getOrDefault(wanted, new Walk());
     walks.putLast(wanted, walk);
-    if (walks.size() > MOST_WALKS) {
-      walks.pollFirstEntry();
+    walk.rule = family.rule(Long.numberOfTrailingZeros(members)).index();
+    walk.cutNs = store.cutNs(walk.rule);
+    if (walks.size() > 2 * Math.max(KEPT_WALKS, walksAfterForgetting)) {
+      forgetOldWalks();
     }
     int work = 0;
     for (boolean isListed = false; !isListed || !walk.left.isEmpty(); ) {
@@ -58,6 +68,18 @@ final class ChildSearch {
       }
     }
     return true;
+  }
+
+  /** A rule leaves its cut only once all the walks of its pass have ended, so those must stay. */
+  private void forgetOldWalks() {
+    Iterator<Walk> oldestFirst = walks.values().iterator();
+    while (walks.size() > KEPT_WALKS && oldestFirst.hasNext()) {
+      Walk walk = oldestFirst.next();
+      if (walk.cutNs != store.cutNs(walk.rule)) {
+        oldestFirst.remove();
+      }
+    }
+    walksAfterForgetting = walks.size();
   }
 
   private void list(Walk walk, RuleFamily family, long members, Binding parent) {
