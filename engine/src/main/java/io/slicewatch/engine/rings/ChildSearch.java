@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Iterator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.paths.RuleFamily;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
