@@ -22,5 +22,5 @@ Only the first map that was found used to count. A node now refuses a `state/` w
 **Logs and checkpoints** had no cluster ID at first, so another cluster's `state/log` or `state/shard`, copied beside this one's map, passed for its own. Now each segment's `opening` and each
 checkpoint's header has the ID, and the node refuses to start and names the file. The same test has both cases, and failed before. Both records are CBOR by name, so no format is raised.
 
-A marker file in each folder was rejected: one checkpoint that is copied alone would pass it. Files that release 0.1.0 wrote have no ID, and open as before. Nothing in them says whose they are, and they go with the next checkpoint and trim.
+A marker file in each folder was rejected: one checkpoint that is copied alone would pass it. Files that earlier releases wrote have no ID, and open as before. Nothing in them says whose they are, and they go with the next checkpoint and trim.
 A segment that a node only copied has no `opening`, but its name has 32 random bits that the map must match.

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.NewerFormatException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,7 +17,7 @@ import picocli.CommandLine.ScopeType;
 /** The {@code slicewatch} command. */
 @Command(
     name = "slicewatch",
-    version = "Slicewatch 0.1.0",
+    versionProvider = Main.ReleaseText.class,
     description = "Watches running applications, and alerts when a written rule is broken.",
     footer = {
       "",
@@ -35,6 +36,7 @@ public final class Main {
           // Running a cluster.
           UpCommand.class,
           NodeCommand.class,
+UpgradeCommand.class,
           CredentialsCommand.class,
 
           // Feeding a cluster.
@@ -67,6 +69,14 @@ public final class Main {
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
+
+  /** What {@code --version} prints. */
+  static final class ReleaseText implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Slicewatch " + Release.name() + ", level " + Release.highestLevel()};
+    }
+  }
 
   private Main() {}
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.cluster.map.Release;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
@@ -312,7 +313,9 @@ final class NodeCommand implements Callable<Integer> {
                 self.cores(),
                 "memory_bytes",
                 self.memoryBytes()));
-    if (expected != null) {
+    request.put("lowest_level", Release.lowestLevel());
+request.put("highest_level", Release.highestLevel());
+if (expected != null) {
       request.put("cluster", HexFormat.of().toHexDigits(expected));
     }
     JsonNode joined = client.call("POST", "/v1/nodes/join", request);

@@ -1,5 +1,8 @@
 package io.slicewatch.cli;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import static io.slicewatch.cli.Terminal.bytes;
 import static io.slicewatch.cli.Terminal.count;
 import static io.slicewatch.cli.Terminal.millis;
@@ -34,7 +37,8 @@ final class StatusText {
                 count(status.path("accepted")),
                 count(status.path("instances")),
                 millis(status.path("lag_ms"))));
-    if (!status.path("partial").isEmpty()) {
+    describeReleases();
+if (!status.path("partial").isEmpty()) {
       out.append(
           "These figures are partial: this node has not heard of all %s.%n"
               .formatted(text(status.path("partial"))));
@@ -71,6 +75,23 @@ final class StatusText {
             ? moves
             : moves.subList(Math.max(0, moves.size() - USUAL_MOVES), moves.size()));
     return out.toString();
+  }
+
+  private void describeReleases() {
+    Map<String, List<String>> nodesByRelease = new TreeMap<>();
+    for (JsonNode node : status.path("nodes")) {
+      if (node.hasNonNull("release")) {
+        nodesByRelease.computeIfAbsent(text(node.path("release")), _ -> new ArrayList<>()).add(text(node.path("id")));
+      }
+    }
+    int level = status.path("level").asInt(0);
+    if (nodesByRelease.size() == 1) {
+      boolean canRise = status.path("nodes").valueStream().allMatch(node -> node.path("highest_level").asInt(0) > level);
+      out.append("Release %s, level %d.%s%n".formatted(String.join("", nodesByRelease.keySet()), level, canRise ? " To finish the upgrade: slicewatch upgrade finalize" : ""));
+    } else if (!nodesByRelease.isEmpty()) {
+      out.append("Level %d. The nodes run different releases:%n".formatted(level));
+      nodesByRelease.forEach((release, nodes) -> out.append("  %s on %s%n".formatted(release, nodes.size() > maxRows ? nodes.size() + " nodes" : String.join(", ", nodes))));
+    }
   }
 
   private String state() {

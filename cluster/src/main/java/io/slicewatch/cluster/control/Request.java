@@ -143,6 +143,11 @@ public sealed interface Request extends Message {
    */
   record OverrideVoters(List<Integer> gone) implements Request {}
 
+  /**
+   * Raises the cluster to the level of its nodes' release, after which no older release can run it. Answered with {@link Reply.Done} once that is in force.
+   */
+  record FinalizeUpgrade() implements Request {}
+
   /** Sets one of the settings' values, or removes it. Answered with {@link Reply.Done}. */
   record SetValue(String key, @Nullable String value) implements Request {}
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that the controller accepted it, even to a node that never heard so from the controller.
  *
  * @param follows the epoch of the segment before it
- * @param origin null in what release 0.1.0 stored
+ * @param origin null in what earlier releases stored
  */
 public record Opening(
     Segment segment, long follows, long preparedEnd, @Nullable SegmentOrigin origin) {

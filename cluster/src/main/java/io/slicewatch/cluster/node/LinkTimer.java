@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
   private static final int ROUNDS_OF_A_DOUBT = 100;
-  private static final int BYSTANDERS = 3;
+  private static final int ROUNDS_OF_A_STALL = 4;
+private static final int BYSTANDERS = 3;
   private static final int MOST_DOUBTED = 8;
 
   /** A longer round shows that the process was held up. */
@@ -182,7 +183,7 @@ link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 
     ClusterMap known = map.get();
     links.keySet().removeIf(node -> known == null || !known.isUp(node));
     long nowNs = context.monotonicNs();
-    boolean hasStalled = nowNs - tickedNs > 3 * ROUND_NS;
+    boolean hasStalled = nowNs - tickedNs > ROUNDS_OF_A_STALL * ROUND_NS;
     lastHeldUpRound = nowNs - tickedNs > LONGEST_PROMPT_ROUND_NS ? round : lastHeldUpRound;
 tickedNs = nowNs;
     for (Link link : links.values()) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -327,7 +328,8 @@ public final class NodeAgent implements Actor {
       next = delta.applyTo(next);
     }
     if (map == null || next.version() > map.version()) {
-      map = next;
+      Release.requireSupportFor(next);
+map = next;
       peers.learn(next, next.ancestry());
       context.send(controller(), new Learned(next));
       Member listed = next.member(self.id());

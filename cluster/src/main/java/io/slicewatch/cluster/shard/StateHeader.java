@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsets by lane, the first entry with something that some rule had not applied
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
  * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
- * @param clusterId 0 in what release 0.1.0 stored
+ * @param clusterId 0 in what earlier releases stored
  */
 public record StateHeader(
     int version,

@@ -1,5 +1,6 @@
 package io.slicewatch.server.process;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.NewerFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +16,8 @@ public final class Fatal {
   private Fatal() {}
 
   public static void stop(String what, Throwable cause) {
-    if (cause instanceof NewerFormatException newer) {
-      refuse(String.valueOf(newer.getMessage()));
+    if (cause instanceof NewerFormatException || cause instanceof Release.UnsupportedLevelException) {
+      refuse(String.valueOf(cause.getMessage()));
     }
     try {
       LOG.error("Stopping the node: {}", what, cause);

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -125,11 +126,13 @@ public final class Consensus {
   private void start(@Nullable ClusterMap founding, @Nullable ClusterMap lastLearned) {
     loaded = true;
     if (lastLearned != null) {
+Release.requireSupportFor(lastLearned);
       learn(lastLearned);
     }
     ClusterMap newest = newest();
     if (newest != null) {
-      listener.stored(newest, ancestry());
+      Release.requireSupportFor(newest);
+listener.stored(newest, ancestry());
     } else if (founding != null) {
       adopt(founding);
     }
@@ -408,6 +411,7 @@ public final class Consensus {
 
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
   private void adopt(ClusterMap map) {
+Release.requireSupportFor(map);
     if (group == null) {
       lapses.forget();
     }
