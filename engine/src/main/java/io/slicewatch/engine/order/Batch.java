@@ -7,7 +7,6 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +61,6 @@ final class Batch {
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
   private @Nullable Tally tally;
-  private @Nullable BatchMatches matches;
-  private LongConsumer growth = _ -> {};
   private long[] passing = SourceRefs.NONE_PASSING;
 
   /** No event before this one is late. */
@@ -107,7 +104,7 @@ final class Batch {
     return EventHead.type(kinds.get(event), typeBits);
   }
 
-  private int flags(int event) {
+  int flags(int event) {
     return EventHead.flags(kinds.get(event));
   }
 
@@ -151,34 +148,6 @@ final class Batch {
   Tally tally() {
     tally = tally == null ? new Tally(this) : tally;
     return tally;
-  }
-
-  /** Returns a matcher's matches, which are kept until it or its program is another. */
-  BatchMatches matches(BatchMatcher matcher) {
-    BatchMatches known = matches;
-    if (known == null || !matcher.made(known)) {
-      long before = memoryBytes();
-      known = matcher.match(this);
-      matches = known;
-      growth.accept(memoryBytes() - before);
-    }
-    return known;
-  }
-
-  void forgetMatches() {
-    long before = memoryBytes();
-    matches = null;
-    growth.accept(memoryBytes() - before);
-  }
-
-  /** The size of its bytes and its matches. */
-  long memoryBytes() {
-    return bytes.length + (matches == null ? 0 : matches.memoryBytes());
-  }
-
-  /** Sets who hears of each change in {@link #memoryBytes}. */
-  void onGrowth(LongConsumer listener) {
-    growth = listener;
   }
 
   /** The index of the first event after a time. */

@@ -1,254 +1,283 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.ErrorGrade;
+import static io.slicewatch.rules.program.ColumnFrame.MOST;
+
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.KeyPlan.KeyPlaces;
+import io.slicewatch.engine.order.KeyColumns.KeyColumn;
 import io.slicewatch.engine.order.KeyPlan.Way;
 import io.slicewatch.engine.paths.Families;
+import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the {@link BatchMatches} of one engine's families and range, for one thread. */
+/**
+ * Finds the {@link PassMatches} of one engine's families and range, for one thread.
+ *
+ * <p>It parts a few thousand events by type. Each later stage is then a short loop over events that
+ * are alike, with no branch that the processor could guess wrong.
+ */
 public final class BatchMatcher {
   private static final int OUTSIDE = -1;
   private static final int NOT_ACCEPTED = EventBlock.LOST | EventBlock.LATE;
-  private static final byte[] GRADE_BY_PACKED_BOUND =
-      new byte[PackedBounds.pack((int) Protocol.MAX_ERROR_NS) + 1];
 
-  static {
-    for (int packed = 0; packed < GRADE_BY_PACKED_BOUND.length; packed++) {
-      GRADE_BY_PACKED_BOUND[packed] = (byte) ErrorGrade.of(PackedBounds.unpack(packed));
-    }
-  }
+  /** This many events stay in the cache while they are parted. */
+  private static final int LEAST_PARTED = 3072;
 
-  final Families families;
-  final ByteWriter joinedKeys = new ByteWriter(0);
-  long[] hashes = {};
-  long[] timesNs = {};
-  int[] entrances = {};
-  long[] details = {};
-  int count;
+  /** With many types, long runs matter more than that. */
+  private static final int PARTED_PER_TYPE = 128;
 
-  /** The flags that any match has. */
-  int allFlags;
+  public final PassMatches matches = new PassMatches();
 
+  private final Families families;
   private final PositionRange range;
   private final Sources sources;
   private final KeyHasher hasher;
-  private final Map<List<Integer>, KeyPlaces> knownPlaces = new HashMap<>();
-  private final Unpacked events = new Unpacked();
+  private final KeyColumns keys;
+  private final EventHeads heads = new EventHeads();
 
   /** The top halves of the range's first position, and of its last less that. */
-  private final long firstTop;
+  private final int firstTop;
 
   private final long topSpan;
 
   /** Whether the range starts or ends among the positions of one leading key. */
   private final boolean splitsAKey;
 
+  // The events that a way takes: as indexes of the keys' columns, and of the heads.
+  private final int[] picks = new int[MOST + 1];
+  private final int[] picked = new int[MOST];
+  private final long[] spare = new long[MOST];
+  private int pickCount;
+
   private Program program;
   private @Nullable KeyPlan[] planByType;
+  private long[] membersByEntrance = {};
 
   public BatchMatcher(Families families, PositionRange range, Sources sources) {
     this.families = families;
     this.range = range;
     this.sources = sources;
-    this.firstTop = range.first() >>> Integer.SIZE;
-    this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
+    this.firstTop = (int) (range.first() >>> Integer.SIZE);
+    this.topSpan = (range.last() >>> Integer.SIZE) - (range.first() >>> Integer.SIZE);
     this.splitsAKey = (int) range.first() != 0 || (int) range.last() != -1;
     this.program = families.program();
     this.hasher = new KeyHasher(program.keyHasher());
+    this.keys = new KeyColumns(program.keyHasher());
     this.planByType = new KeyPlan[program.types().size()];
   }
 
-  /** Tells whether this would find the same matches again. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean made(BatchMatches matches) {
-    return matches.matcher == this && matches.program == families.program();
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  BatchMatches match(Batch batch) {
-    if (program != families.program()) {
+  /** Starts a pass, which wants the matches of the entrances that have members. */
+  void start(long[] members) {
+    if (!program.equals(families.program())) {
       program = families.program();
       planByType = new KeyPlan[program.types().size()];
     }
-    count = 0;
-    allFlags = 0;
-    joinedKeys.clear();
-    batch.unpack(0, batch.count, events);
-    for (int event = 0; event < batch.count; event++) {
-      KeyPlan plan = planByType[events.type(event)];
-      matchEvent(plan != null ? plan : addPlan(events.type(event)), batch.bytes, event);
-    }
-    events.clear();
-    return new BatchMatches(batch, this);
+    membersByEntrance = members;
+    heads.clear();
+    matches.clear();
   }
 
-  private KeyPlan addPlan(int type) {
-    KeyPlan plan =
-        new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher, knownPlaces);
-    planByType[type] = plan;
+  /** Takes some of a batch's events. */
+  void add(Batch batch, int from, int to) {
+    int most = Math.max(LEAST_PARTED, PARTED_PER_TYPE * planByType.length);
+    for (int next = from; next < to; ) {
+      int count = Math.min(to - next, most - heads.events.size());
+      heads.add(batch, next, next + count, matches);
+      next += count;
+      if (heads.events.size() == most) {
+        flush();
+      }
+    }
+  }
+
+  /** Finds the matches of all the events that it has taken. */
+  void flush() {
+    heads.part(planByType.length);
+    for (int type = 0, from = 0; from < heads.events.size(); from = heads.ends[type++]) {
+      int count = heads.ends[type] - from;
+      for (int pieces = Math.ceilDiv(count, MOST); pieces > 0; pieces--) {
+        int piece = (heads.ends[type] - from) / pieces;
+        match(plan(type), from, piece);
+        from += piece;
+      }
+    }
+    heads.clear();
+  }
+
+  private KeyPlan plan(int type) {
+    KeyPlan plan = planByType[type];
+    if (plan == null) {
+      plan = new KeyPlan(program.type(type).fieldTypes(), families.entrances(type), hasher);
+      planByType[type] = plan;
+    }
     return plan;
   }
 
-  private void matchEvent(KeyPlan plan, byte[] bytes, int event) {
-    if (count + plan.ways > hashes.length) {
-      grow(2 * (count + plan.ways));
-    }
-    int flags = events.flags(event);
-    int fieldsAt = events.rowStart(event) + EventRow.fieldsOffset(flags);
-    hasher.hash(plan.firstField, bytes, fieldsAt, (flags & NOT_ACCEPTED) != 0);
-    long[] keyHashes = hasher.hashes;
-    long timeNs = events.timesNs[event];
-    int source = events.source(event);
-    int grade = grade(event, flags);
-    for (Way way = plan.firstWay; way != null; ) {
-      long top = way.leading == 0 ? 0 : (keyHashes[way.leading] >>> Integer.SIZE) - firstTop;
-      if (Long.compareUnsigned(top, topSpan) > 0) {
-        way = way.nextLeading;
+  /** Matches the events from an index of {@link EventHeads#parted} on. */
+  private void match(KeyPlan plan, int from, int count) {
+    boolean areFound = false;
+    int pickedBy = -1;
+    for (Way way : plan.ways) {
+      if (membersByEntrance[way.entrance.id] == 0) {
         continue;
+      } else if (!areFound) {
+        keys.find(plan.firstField, matches.bytes, heads, from, count);
+        areFound = true;
       }
-      int place = splitsAKey && (top == 0 || top == topSpan) ? placeExactly(way, event) : 0;
-      if (place != OUTSIDE && (timeNs >= way.openFromNs || applies(way, timeNs, flags))) {
-        add(
-            way,
-            event,
-            bytes,
-            flags | place,
-            halves(fieldsAt, RowImage.origin(source, grade, way.slot)));
+      boolean isAtEdge = way.leading != pickedBy && pick(way.leading, from, count) && splitsAKey;
+      matches.reserve(pickCount, way.entrance.family.parentMasks().length);
+      Arrays.fill(matches.flags, matches.size, matches.size + pickCount, (byte) 0);
+      if (isAtEdge) {
+        placeExactly(way);
       }
-      way = way.next;
+      pickedBy = isAtEdge ? -1 : way.leading;
+      if (pickCount > 0) {
+        addRun(way);
+      }
     }
   }
 
-  /** A late event may be news for a version that has stopped. */
-  private static boolean applies(Way way, long timeNs, int flags) {
-    return (flags & NOT_ACCEPTED) != 0 || way.entrance.membersAt(timeNs) != 0;
-  }
-
-  private void add(Way way, int event, byte[] bytes, int flags, long fields) {
-    long[] keyHashes = hasher.hashes;
-    int match = count++;
-    long hash = hash(way.keys, keyHashes);
-    long keys = locate(way, bytes);
-    int length = (int) keys >>> BatchMatches.KEY_LENGTH_SHIFT;
-    long wide = halves((int) hash, length);
-    if (way.own != 0) {
-      int offset = offsetOfOwn(way);
-      hash = keyHashes[way.own];
-      keys +=
-          ((long) offset << Integer.SIZE)
-              + ((length(way.own) - length) << BatchMatches.KEY_LENGTH_SHIFT);
-      wide |= offset << BatchMatches.KEY_LENGTH_SHIFT;
+  /** Picks the events whose leading key is in the range. Tells whether any is at an end of it. */
+  private boolean pick(int leading, int from, int count) {
+    boolean isAtEdge = true;
+    if (leading == 0) {
+      for (pickCount = 0; pickCount < count; pickCount++) {
+        picks[pickCount] = pickCount;
+      }
+    } else {
+      isAtEdge = pickByHash(keys.hashes(leading), count);
     }
-    allFlags |= flags;
-    hashes[match] = hash ^ way.salt;
-    timesNs[match] = events.timesNs[event];
-    entrances[match] = way.id;
-    int words = match * BatchMatches.WORDS;
-    long[] into = details;
-    into[words + BatchMatches.WIDE] = wide;
-    into[words + BatchMatches.EVENT] = halves(event, (int) hash(way.firstParent, keyHashes));
-    into[words + BatchMatches.FIELDS] = fields;
-    into[words + BatchMatches.KEYS] = keys | flags;
-  }
-
-  private int start(int place) {
-    return (int) (hasher.spans[place] >>> Integer.SIZE);
-  }
-
-  private int length(int place) {
-    return (int) hasher.spans[place] - start(place);
-  }
-
-  /** How far into the wide keys the family's own starts. */
-  private int offsetOfOwn(Way way) {
-    if (way.start != 0) {
-      return start(way.own) - start(way.start);
+    for (int i = 0; i < pickCount; i++) {
+      picked[i] = heads.parted[from + picks[i]];
     }
-    int offset = 0;
-    for (int i = 0; way.keys.all()[i] != way.own; i++) {
-      offset += length(way.keys.all()[i]);
+    return isAtEdge;
+  }
+
+  private boolean pickByHash(long[] hashes, int count) {
+    int kept = 0;
+    long edges = 0;
+    for (int i = 0; i < count; i++) {
+      long top = top(hashes[i]);
+      picks[kept] = i;
+      kept += (int) (~(topSpan - top) >>> 63);
+      edges |= (top - 1) | ((top ^ topSpan) - 1);
     }
-    return offset;
+    pickCount = kept;
+    return edges < 0;
   }
 
-  private int grade(int event, int flags) {
-    long sender = events.senders[event];
-    return (flags & Batch.ODD_BOUNDS) == 0
-        ? GRADE_BY_PACKED_BOUND[
-            Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender))]
-        : ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
+  private long top(long hash) {
+    return Integer.toUnsignedLong((int) (hash >>> Integer.SIZE) - firstTop);
   }
 
-  private static long halves(int high, int low) {
-    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+  /** Drops the picks that are outside the range after all, and flags those that are spread. */
+  private void placeExactly(Way way) {
+    int kept = 0;
+    for (int i = 0; i < pickCount; i++) {
+      long top = way.leading == 0 ? 0 : top(keys.hashes(way.leading)[picks[i]]);
+      int place = top == 0 || top == topSpan ? placeExactly(way, picks[i], picked[i]) : 0;
+      if (place != OUTSIDE) {
+        picks[kept] = picks[i];
+        picked[kept] = picked[i];
+        matches.flags[matches.size + kept++] = (byte) place;
+        matches.allFlags |= place;
+      }
+    }
+    pickCount = kept;
   }
 
-  /** Returns 0, {@link #OUTSIDE} or {@link BatchMatches#ELSEWHERE}. */
-  private int placeExactly(Way way, int event) {
+  /** Returns 0, {@link #OUTSIDE} or {@link MatchColumns#ELSEWHERE}. */
+  private int placeExactly(Way way, int pick, int event) {
     Route route = way.entrance.anyRoute();
+    for (int field : route.leadingFields()) {
+      hasher.hashes[field + 1] = keys.hashes(field + 1)[pick];
+    }
     long first = hasher.firstPosition(route, 0);
     if (!range.overlaps(first, route.lastOfBinding(first))) {
       return OUTSIDE;
     } else if (!route.isReader()) {
       return 0;
     }
-    long incarnation = sources.incarnation(events.source(event));
-    long eventHash = Positions.eventHash(incarnation, events.sequences[event]);
-    return range.contains(hasher.firstPosition(route, eventHash)) ? 0 : BatchMatches.ELSEWHERE;
+    long incarnation = sources.incarnation(heads.events.source(event));
+    long eventHash = Positions.eventHash(incarnation, heads.events.sequences[event]);
+    return range.contains(hasher.firstPosition(route, eventHash)) ? 0 : MatchColumns.ELSEWHERE;
   }
 
-  private static long hash(KeyPlaces keys, long[] keyHashes) {
-    return keys.areFew()
-        ? Binding.combine(keyHashes[keys.former()], keyHashes[keys.last()])
-        : hashOfMany(keys, keyHashes);
-  }
-
-  private static long hashOfMany(KeyPlaces keys, long[] keyHashes) {
-    long hash = 0;
-    for (int place : keys.all()) {
-      hash = Binding.combine(hash, keyHashes[place]);
+  private void addRun(Way way) {
+    int at = matches.size;
+    Arrays.fill(matches.entrances, at, at + pickCount, way.entrance.id);
+    copyHeads(RowImage.origin(0, 0, way.entrance.slot), at);
+    for (int i = 0; (heads.allFlags & NOT_ACCEPTED) != 0 && i < pickCount; i++) {
+      matches.flags[at + i] |= (byte) (heads.events.flags(picked[i]) & NOT_ACCEPTED);
+      matches.allFlags |= matches.flags[at + i];
     }
-    return hash;
-  }
-
-  /** Returns the word {@link BatchMatches#KEYS}, less the event's flags. */
-  private long locate(Way way, byte[] bytes) {
-    if (way.start == 0) {
-      return join(way.keys, bytes);
+    for (int parent = 0; parent < way.parents.length; parent++) {
+      copyLowHalves(keys.hashes(way.parents[parent], spare), matches.parentHashes[parent], at);
     }
-    int start = start(way.start);
-    int length = (int) hasher.spans[way.keys.last()] - start;
-    return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT);
-  }
-
-  private long join(KeyPlaces keys, byte[] bytes) {
-    int start = joinedKeys.size();
-    for (int place : keys.all()) {
-      joinedKeys.writeRaw(bytes, start(place), length(place));
+    if (way.own == 0) {
+      copyHashes(keys.hashes(way.keys, spare), way.entrance.family.salt, at);
+      locate(way, matches.keysAt, matches.keyLengths, at);
+      Arrays.fill(matches.wideKeyLengths, at, at + pickCount, 0);
+    } else {
+      copyHashes(keys.hashes(way.own), way.entrance.family.salt, at);
+      copyLowHalves(keys.hashes(way.keys, spare), matches.wideHashes, at);
+      copySpans(keys.at(way.own), keys.at(way.own), matches.keysAt, matches.keyLengths, at);
+      locate(way, matches.wideKeysAt, matches.wideKeyLengths, at);
     }
-    int length = joinedKeys.size() - start;
-    return halves(start, length << BatchMatches.KEY_LENGTH_SHIFT | BatchMatches.JOINED);
+    matches.addRun(pickCount);
   }
 
-  private void grow(int capacity) {
-    hashes = Arrays.copyOf(hashes, capacity);
-    timesNs = Arrays.copyOf(timesNs, capacity);
-    entrances = Arrays.copyOf(entrances, capacity);
-    details = Arrays.copyOf(details, capacity * BatchMatches.WORDS);
+  private void copyHeads(int slotBits, int at) {
+    int firstEvent = matches.eventCount - heads.events.size();
+    for (int i = 0; i < pickCount; i++) {
+      int event = picked[i];
+      matches.events[at + i] = firstEvent + event;
+      matches.timesNs[at + i] = heads.events.timesNs[event];
+      matches.origins[at + i] = heads.origins[event] | slotBits;
+      matches.fieldsAt[at + i] = heads.fieldsAt[event];
+    }
+  }
+
+  private void copyHashes(long[] hashes, long salt, int at) {
+    for (int i = 0; i < pickCount; i++) {
+      matches.hashes[at + i] = hashes[picks[i]] ^ salt;
+    }
+  }
+
+  private void copyLowHalves(long[] hashes, int[] into, int at) {
+    for (int i = 0; i < pickCount; i++) {
+      into[at + i] = (int) hashes[picks[i]];
+    }
+  }
+
+  /** Says where a way's keys are. If they are apart in the event, that is a copy. */
+  private void locate(Way way, int[] starts, int[] lengths, int at) {
+    if (way.areAdjacent) {
+      copySpans(keys.at(way.keys[0]), keys.at(way.keys[way.keys.length - 1]), starts, lengths, at);
+      return;
+    }
+    for (int i = 0; i < pickCount; i++) {
+      starts[at + i] = matches.byteCount;
+      for (int place : way.keys) {
+        int start = keys.at(place).starts[picks[i]];
+        matches.addBytes(matches.bytes, start, keys.at(place).ends[picks[i]] - start);
+      }
+      lengths[at + i] = matches.byteCount - starts[at + i];
+    }
+  }
+
+  private void copySpans(KeyColumn first, KeyColumn last, int[] starts, int[] lengths, int at) {
+    for (int i = 0; i < pickCount; i++) {
+      int pick = picks[i];
+      int start = first.starts[pick];
+      lengths[at + i] = last.ends[pick] - start;
+      starts[at + i] = start;
+    }
   }
 }

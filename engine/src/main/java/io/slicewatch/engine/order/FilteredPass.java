@@ -43,12 +43,12 @@ final class FilteredPass implements Pass {
   }
 
   @Override
-  public void forEachBatch(BatchMatcher matcher, MatchVisitor visitor) {
+  public void match(BatchMatcher matcher, long[] membersByEntrance) {
+    matcher.start(membersByEntrance);
     for (Batch batch : batches()) {
-      BatchMatches matches = batch.matches(matcher);
-      visitor.visit(
-          matches, matches.firstAfter(extent.afterNs()), matches.firstAfter(endNs(batch)));
+      matcher.add(batch, batch.firstAfter(extent.afterNs()), batch.firstAfter(endNs(batch)));
     }
+    matcher.flush();
   }
 
   @Override

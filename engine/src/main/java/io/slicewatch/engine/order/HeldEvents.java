@@ -33,13 +33,12 @@ final class HeldEvents {
 
   void add(Batch batch) {
     batches.add(batch);
-    batch.onGrowth(bytes -> memoryBytes += bytes);
     memoryBytes += cost(batch);
     eventsInMemory += batch.count;
   }
 
   private static long cost(Batch batch) {
-    return batch.memoryBytes() + BATCH_OVERHEAD_BYTES;
+    return batch.bytes.length + BATCH_OVERHEAD_BYTES;
   }
 
   /** The events of some types, or with null of all. It is good until events come or go. */
@@ -73,7 +72,6 @@ final class HeldEvents {
       if (!goes.test(batch)) {
         batches.set(kept++, batch);
       } else {
-        batch.onGrowth(_ -> {});
         memoryBytes -= cost(batch);
         eventsInMemory -= batch.count;
       }
@@ -89,8 +87,6 @@ final class HeldEvents {
    * @param afterNsByType for each type, the time after which some rule still needs its events
    */
   void fit(long maxBytes, long leadNs, Supplier<long[]> afterNsByType, Window scratch) {
-    // Decoding a batch again, when a stalled rule gets to it, costs less than spilling it.
-    batches.stream().filter(batch -> batch.maxNs <= leadNs).forEach(Batch::forgetMatches);
     if (backlog == null || memoryBytes <= maxBytes) {
       return;
     }

@@ -80,7 +80,7 @@ final class KeyHasher {
     }
   }
 
-  private static int skip(FieldType[] fields, byte[] bytes, int offset, boolean keysOnly) {
+  static int skip(FieldType[] fields, byte[] bytes, int offset, boolean keysOnly) {
     int at = offset;
     for (FieldType type : fields) {
       at += type == FieldType.KEY || !keysOnly ? Values.length(type, bytes, at) : 0;

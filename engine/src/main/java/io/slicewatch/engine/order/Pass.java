@@ -24,17 +24,13 @@ public interface Pass {
   record Extent(
       long afterNs, long cutNs, long stopNs, long horizonNs, long lastNs, boolean isExact) {}
 
-  /** Sees the part of one batch's matches that the pass shows. */
-  interface MatchVisitor {
-    void visit(BatchMatches matches, int from, int to);
-  }
-
   Extent extent();
 
   /** Returns the notices that the inbox holds, in their order. */
   List<GapNotice> notices();
 
-  void forEachBatch(BatchMatcher matcher, MatchVisitor visitor);
+  /** Has a matcher find the matches that are shown, of the entrances that have members. */
+  void match(BatchMatcher matcher, long[] membersByEntrance);
 
   /** Returns the block, to be filled in the trace's order with up to so many events. */
   EventBlock emptyBlock(int events);

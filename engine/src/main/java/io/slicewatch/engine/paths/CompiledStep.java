@@ -1,5 +1,6 @@
 package io.slicewatch.engine.paths;
 
+import io.slicewatch.rules.program.ColumnFrame;
 import io.slicewatch.rules.program.Frame;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,6 +122,20 @@ final class CompiledStep {
     }
     rewrite.apply(row);
     return 0;
+  }
+
+  /** Does the same for columns of rows. It returns the first row's rewrite, if that has a move. */
+  @Nullable RowRewrite take(ColumnFrame frame, long[][] words) {
+    Branch branch = root;
+    for (MemberStep step = firstChoosing; step != null; step = step.nextChoosing) {
+      int choice = step.choose(frame, words);
+      if (choice == MemberStep.REFUSED) {
+        return null;
+      }
+      branch = branch == null ? null : branch.byChoice[choice];
+    }
+    RowRewrite rewrite = branch == null ? null : branch.rewrite;
+    return rewrite != null || alwaysRefused != 0 ? rewrite : compile(true);
   }
 
   /** The tree has no leaf for a step that is refused. */

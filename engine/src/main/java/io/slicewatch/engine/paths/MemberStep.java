@@ -3,6 +3,7 @@ package io.slicewatch.engine.paths;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.program.ColumnFrame;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -91,6 +92,8 @@ final class MemberStep {
           });
       line.source().assignments().forEach(each -> set.add(each.variable().index()));
     }
+    // Whether a step is large depends on the totals that it may set, too.
+    read.addAll(set);
     int[] words = wordByVariable();
     this.firstLoad = transfers(read, variable -> words[variable]);
     this.firstStore = transfers(set, variable -> firstNewWord + variable);
@@ -123,7 +126,7 @@ final class MemberStep {
    * computed from the event. Fifty rules that keep one amount then run one line.
    */
   boolean repeats(MemberStep other) {
-    if (!isUnguarded() || !other.isUnguarded()) {
+    if (!isUnguarded() || !other.isUnguarded() || lines[0].hasLimits()) {
       return false;
     }
     List<@Nullable SharedValue> values = values();
@@ -168,6 +171,19 @@ final class MemberStep {
       words[store.word] = frame.number(store.variable);
     }
     choice = frame.overflowed() || frame.isLarge(first) ? REFUSED : choiceOf(line);
+    return choice;
+  }
+
+  /** Does the same for columns of rows, and returns the choice of the first row. */
+  int choose(ColumnFrame frame, long[][] words) {
+    for (Transfer load = firstLoad; load != null; load = load.next) {
+      boolean isInitial = load.word == ShapePart.NONE;
+      frame.setNumbers(load.variable, isInitial ? frame.constant(load.initial) : words[load.word]);
+    }
+    choice = choiceOf(frame.step(lines[0]));
+    for (Transfer store = firstStore; store != null; store = store.next) {
+      words[store.word] = frame.numbers(store.variable);
+    }
     return choice;
   }
 

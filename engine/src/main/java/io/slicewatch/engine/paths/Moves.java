@@ -55,7 +55,6 @@ public final class Moves {
    * @param origin see {@link RowImage#origin}
    * @param mayRefuse whether a move is refused if it would give a family too many shapes
    */
-  @SuppressWarnings("ReferenceEquality")
   public long step(
       RowImage row,
       Entrance entrance,
@@ -65,16 +64,10 @@ public final class Moves {
       long timeNs,
       int origin,
       boolean mayRefuse) {
-    CompiledStep step = row.shape.steps[entrance.slot];
-    if (step == null
-        || step.asked != members
-        || step.entrance != entrance
-        || timeNs < step.validFromNs) {
-      if (timeNs < 0) {
-        return members & entrance.membersAt(timeNs);
-      }
-      step = find(row.shape, entrance, members, timeNs);
+    if (timeNs < 0) {
+      return members & entrance.membersAt(timeNs);
     }
+    CompiledStep step = compiled(row.shape, entrance, members, timeNs);
     if (step.needsFrame()) {
       frame.event(entrance.eventType(), bytes, fieldsAt, timeNs);
     }
@@ -100,6 +93,17 @@ public final class Moves {
       step = find(shape, entrance, members, applying, openers);
     }
     return step.isInert;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static CompiledStep compiled(RowShape shape, Entrance entrance, long members, long timeNs) {
+    CompiledStep step = shape.steps[entrance.slot];
+    return step != null
+            && step.asked == members
+            && step.entrance == entrance
+            && timeNs >= step.validFromNs
+        ? step
+        : find(shape, entrance, members, timeNs);
   }
 
   private static CompiledStep find(RowShape shape, Entrance entrance, long asked, long timeNs) {

@@ -19,6 +19,7 @@ final class RowRewrite {
   private static final int INDEX_BITS = 16;
 
   private final RowShape target;
+  private final int[] sourceByWord;
 
   // In order, each with the word to write above the word to read. A stamp and a number need no
   // loop, which would cost more than they do. A copy of 0 does nothing.
@@ -27,7 +28,9 @@ final class RowRewrite {
   private final int thirdCopy;
   private final int @Nullable [] moreCopies;
 
-  private RowRewrite(RowShape target, int[] copies) {
+  private RowRewrite(RowShape target, int[] sourceByWord) {
+    int[] copies = copies(sourceByWord);
+    this.sourceByWord = sourceByWord;
     int[] padded = Arrays.copyOf(copies, Math.max(3, copies.length));
     this.target = target;
     this.firstCopy = padded[0];
@@ -84,7 +87,7 @@ final class RowRewrite {
     IntStream.Builder sources = IntStream.builder();
     stamps.keySet().forEach(word -> sources.add(word).add(word + 1));
     numbers.keySet().forEach(sources::add);
-    return new RowRewrite(target, copies(sources.build().toArray()));
+    return new RowRewrite(target, sources.build().toArray());
   }
 
   private static int renumber(int word, Map<Integer, Integer> known) {
@@ -122,6 +125,14 @@ final class RowRewrite {
     // Storing a reference runs the collector's barrier, and a sum stays in its shape.
     if (row.shape != target) {
       row.shape = target;
+    }
+  }
+
+  /** Does the same for so many rows, given the column of each word. No value is copied. */
+  void apply(long[][] words, int count, RowColumns into) {
+    into.start(target, count);
+    for (int word = 0; word < sourceByWord.length; word++) {
+      into.words[word] = words[sourceByWord[word]];
     }
   }
 

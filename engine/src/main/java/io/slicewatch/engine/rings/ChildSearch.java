@@ -79,7 +79,7 @@ final class ChildSearch {
       RingStore store, RowRing ring, Binding parent, long filledAfter) {
     int mask = parent.mask();
     boolean isFiltered = Arrays.stream(ring.parentMasks).anyMatch(each -> each == mask);
-    long hash = RowKey.hash(store.program, parent.keys(), 0, mask, mask);
+    int hash = (int) RowKey.hash(store.program, parent.keys(), 0, mask, mask);
     List<RingPage> found = new ArrayList<>();
     for (RingPage page = ring.first; page != null; page = page.next) {
       if (page.rows > 0

@@ -3,6 +3,7 @@ package io.slicewatch.engine.rings;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.rules.program.ColumnFrame;
 
 /**
  * Brings into the cache the buckets and rows that some look-ups are about to need. It only reads,
@@ -12,7 +13,7 @@ import io.slicewatch.engine.memory.Memory;
  * addresses of one link of every look-up's chain, and then loads them all.
  */
 final class RingFetcher {
-  static final int MOST = 256;
+  static final int MOST = ColumnFrame.MOST;
 
   private final HashIndex index;
   private final RingPages pages;
@@ -91,20 +92,20 @@ final class RingFetcher {
   }
 
   /** Marks the hashes that another index may have. */
-  void mark(HashIndex other, int[] keyHashes, int count, boolean[] marks) {
+  void mark(HashIndex other, int[] keyHashes, int count, int[] marks) {
     for (int i = 0; i < count; i++) {
       buckets[i] = other.home(keyHashes[i]);
     }
     load(buckets, count);
     for (int i = 0; i < count; i++) {
-      marks[i] |= Buckets.find(buckets[i], keyHashes[i]) != 0;
+      marks[i] |= Buckets.find(buckets[i], keyHashes[i]) != 0 ? ColumnFrame.ALONE : 0;
     }
     if (other.hasFrozen()) {
       markFrozen(other, keyHashes, count, marks);
     }
   }
 
-  private void markFrozen(HashIndex other, int[] keyHashes, int count, boolean[] marks) {
+  private void markFrozen(HashIndex other, int[] keyHashes, int count, int[] marks) {
     for (int i = 0; i < count; i++) {
       loaded[i] = other.touchFrozen(keyHashes[i], false);
     }
@@ -112,7 +113,7 @@ final class RingFetcher {
       loaded[i] = other.touchFrozen(keyHashes[i], true);
     }
     for (int i = 0; i < count; i++) {
-      marks[i] |= other.isFrozen(keyHashes[i]);
+      marks[i] |= other.isFrozen(keyHashes[i]) ? ColumnFrame.ALONE : 0;
     }
   }
 

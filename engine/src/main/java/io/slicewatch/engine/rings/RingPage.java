@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.paths.RowColumns;
 import io.slicewatch.engine.paths.RowImage;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -127,6 +128,21 @@ final class RingPage {
     }
   }
 
+  /** Does the same for some rows, but for the ring's sums. */
+  void admit(RowColumns added, long[] hashes, int from, int to) {
+    for (int i = from; sums != null && i < to; i++) {
+      sums.add(address(count + i - from), hashes[i], 1);
+    }
+    count += to - from;
+    rows += to - from;
+    ring.rows += to - from;
+    for (int timed = 0; timed < ring.timedStamps.length; timed++) {
+      long[] timesNs = added.words[2 * ring.timedStamps[timed]];
+      widen(timed, RowColumns.least(timesNs, from, to));
+      widen(timed, RowColumns.greatest(timesNs, from, to));
+    }
+  }
+
   private void widenAll(long[] words) {
     for (int timed = 0; timed < ring.timedStamps.length; timed++) {
       widen(timed, words[2 * ring.timedStamps[timed]]);
@@ -155,15 +171,19 @@ final class RingPage {
   /** A row changes in place unless its deadlines would, or a snapshot has yet to read it. */
   boolean mayOverwrite(int number, RowImage row) {
     return ring.shape.id == row.shape.id
-        && (claims == null || number >= claims.rows)
+        && !isClaimed(number)
         && (ring.isFar || !RowRing.hasFarStamps(row))
         && (ring.timedStamps.length == 0 || ring.hasTimers(address(number), row.words));
   }
 
-  void end(int number, long hashes) {
-    long row = address(number);
-    removeTerms(row, hashes);
-    RowRing.markEnded(row);
+  /** Is equal for rows of one ring that a snapshot has all claimed, or has not. It is never 0. */
+  int kind(int number) {
+    return 2 * ring.id + (isClaimed(number) ? 1 : 0);
+  }
+
+  /** Ends a row whose terms have been removed. */
+  void markEnded(int number) {
+    RowRing.markEnded(address(number));
     rows--;
     ring.rows--;
     if (claims != null) {
@@ -180,15 +200,18 @@ final class RingPage {
 
   void addTerms(long row, long[] words, long hashes) {
     ring.sums.add(row, words, hashes);
-    if (sums != null) {
-      sums.add(row, hashes, 1);
-    }
+    addOwnTerms(row, hashes, 1);
   }
 
   void removeTerms(long row, long hashes) {
     ring.sums.add(row, hashes, -1);
+    addOwnTerms(row, hashes, -1);
+  }
+
+  /** Changes the page's own sums, if it has any, and not the ring's. */
+  void addOwnTerms(long row, long hashes, int sign) {
     if (sums != null) {
-      sums.add(row, hashes, -1);
+      sums.add(row, hashes, sign);
     }
   }
 
@@ -199,6 +222,7 @@ final class RingPage {
   RowSums sums(LongUnaryOperator hashesOfRow) {
     if (sums == null) {
       sums = new RowSums(ring);
+      ring.hasPageSums = true;
       for (int number = 0; number < count; number++) {
         long row = address(number);
         if (!RowRing.hasEnded(row)) {
@@ -222,13 +246,13 @@ final class RingPage {
     return boundsNs[3 * timed + 2];
   }
 
-  void addParent(long hash) {
+  void addParent(int hash) {
     long word = filterWord(hash);
     Memory.putLong(word, Memory.getLong(word) | filterBits(hash));
   }
 
   /** The parent's mask must be one of the ring's. */
-  boolean mayHaveParent(long hash) {
+  boolean mayHaveParent(int hash) {
     return (~Memory.getLong(filterWord(hash)) & filterBits(hash)) == 0;
   }
 
@@ -236,13 +260,13 @@ final class RingPage {
     return base + bytes - (long) filterWords * Long.BYTES;
   }
 
-  /** One shard's hashes share their high bits, so the low ones pick the word. */
-  private long filterWord(long hash) {
-    return filter() + (((hash & 0xFFFF) * filterWords) >>> 16) * Long.BYTES;
+  private long filterWord(int hash) {
+    return filter() + (((hash & 0xFFFFL) * filterWords) >>> 16) * Long.BYTES;
   }
 
-  private static long filterBits(long hash) {
-    return 1L << (hash >>> 16) | 1L << (hash >>> 22) | 1L << (hash >>> 28) | 1L << (hash >>> 34);
+  private static long filterBits(int hash) {
+    long bits = hash * 0x9E37_79B9_7F4A_7C15L;
+    return 1L << (bits >>> 40) | 1L << (bits >>> 46) | 1L << (bits >>> 52) | 1L << (bits >>> 58);
   }
 
   Claim claim() {
@@ -255,6 +279,11 @@ final class RingPage {
       claim.next = done.equals(claim.next) ? done.next : claim.next;
     }
     claims = done.equals(claims) ? done.next : claims;
+  }
+
+  /** Whether a snapshot has yet to read a row. */
+  boolean isClaimed(int number) {
+    return claims != null && number < claims.rows;
   }
 
   boolean isClaimed() {

@@ -94,7 +94,12 @@ final class RingPages {
 
   /** Writes the words of one of a page's rows. */
   void write(RingPage page, long row, long[] words) {
-    int added = page.ring.write(row, words) & ~page.grades;
+    addGrades(page, page.ring.write(row, words));
+  }
+
+  /** Notes error grades of a page's stamps, given a bit for each. */
+  void addGrades(RingPage page, int grades) {
+    int added = grades & ~page.grades;
     if (added != 0 && page.ring.timedStamps.length > 0) {
       page.grades |= added;
       countGrades(added, 1);

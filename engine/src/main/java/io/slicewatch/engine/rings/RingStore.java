@@ -225,7 +225,13 @@ public final class RingStore {
   }
 
   void end(RingPage page, int number, long hashes) {
-    page.end(number, hashes);
+    page.removeTerms(page.address(number), hashes);
+    markEnded(page, number);
+  }
+
+  /** Ends a row whose terms have been removed. */
+  void markEnded(RingPage page, int number) {
+    page.markEnded(number);
     page.usedAtNs = pages.nowNs;
     if (page.rows == 0) {
       tidier.emptied(page);
@@ -257,7 +263,10 @@ public final class RingStore {
 
   /** Returns the page for a new row. */
   RingPage lastPage(RowImage row, int keyLength) {
-    RowRing ring = ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.hasFarStamps(row));
+    return lastPage(ring(row.shape, RowRing.keyBytesFor(keyLength), RowRing.hasFarStamps(row)));
+  }
+
+  RingPage lastPage(RowRing ring) {
     RingPage last = ring.last;
     return last == null || last.isFull() ? tidier.extend(ring) : last;
   }
@@ -279,12 +288,12 @@ public final class RingStore {
 
   private void addParents(RingPage page, byte[] key, int at) {
     for (int mask : page.ring.parentMasks) {
-      page.addParent(RowKey.hash(program, key, at, page.ring.keyMask, mask));
+      page.addParent((int) RowKey.hash(program, key, at, page.ring.keyMask, mask));
     }
     page.filledAt = pages.clock;
   }
 
-  private RowRing ring(RowShape shape, int keyBytes, boolean isFar) {
+  RowRing ring(RowShape shape, int keyBytes, boolean isFar) {
     RowRing ring = shape.id < ringsByShape.length ? ringsByShape[shape.id] : null;
     while (ring != null && (ring.keyBytes != keyBytes || ring.isFar != isFar)) {
       ring = ring.sibling;
@@ -296,7 +305,8 @@ public final class RingStore {
     if (shape.id >= ringsByShape.length) {
       ringsByShape = Arrays.copyOf(ringsByShape, 2 * shape.id + 1);
     }
-    RowRing ring = new RowRing(shape, keyBytes, isFar, ringsByShape[shape.id], cuts);
+    RowRing ring =
+        new RowRing(rings.size() + 1, shape, keyBytes, isFar, ringsByShape[shape.id], cuts);
     ringsByShape[shape.id] = ring;
     rings.add(ring);
     for (RingPart part : ring.parts) {
@@ -438,8 +448,8 @@ public final class RingStore {
     return engineRows.hasAny(rule);
   }
 
-  /** Marks those of up to 256 keys' hashes for which a rule that has engine rows may have one. */
-  public void markEngineRows(int rule, int mask, int[] hashes, int count, boolean[] marks) {
+  /** Marks those of a run's hashes for which a rule that has engine rows may have one. */
+  public void markEngineRows(int rule, int mask, int[] hashes, int count, int[] marks) {
     fetcher.mark(engineRows.index(rule, mask), hashes, count, marks);
   }
 

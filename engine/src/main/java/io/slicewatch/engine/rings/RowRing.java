@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.paths.RowColumns;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -30,6 +31,9 @@ final class RowRing {
   private static final int SHORT_KEY_BYTES = 65;
 
   private static final int LEAST_KEY_BYTES = 9;
+
+  /** Its number among its store's rings, from 1. */
+  final int id;
 
   final RowShape shape;
   final RingPart[] parts;
@@ -73,7 +77,17 @@ final class RowRing {
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
 
-  RowRing(RowShape shape, int keyBytes, boolean isFar, @Nullable RowRing sibling, RingCuts cuts) {
+  /** Whether any of its pages has ever had sums of its own. */
+  boolean hasPageSums;
+
+  RowRing(
+      int id,
+      RowShape shape,
+      int keyBytes,
+      boolean isFar,
+      @Nullable RowRing sibling,
+      RingCuts cuts) {
+    this.id = id;
     this.shape = shape;
     this.sibling = sibling;
     this.familyId = shape.family.id;
@@ -127,6 +141,23 @@ final class RowRing {
     return stamps > 1 && (isFarFromFirst(words, 1) || (stamps > 2 && isAnyFar(words, stamps)));
   }
 
+  /** The same for any of some rows. */
+  static boolean hasFarStamps(RowColumns rows, int from, int to) {
+    long far = 0;
+    for (int stamp = 1; stamp < rows.shape.stamps; stamp++) {
+      long[] firstNs = rows.words[0];
+      long[] timesNs = rows.words[2 * stamp];
+      for (int i = from; i < to; i++) {
+        far |= farBits(timesNs[i] - firstNs[i]);
+      }
+    }
+    return far != 0;
+  }
+
+  private static long farBits(long distanceNs) {
+    return (distanceNs + (1L << (NEAR_BITS - 1))) >>> NEAR_BITS;
+  }
+
   private static boolean isAnyFar(long[] words, int stamps) {
     int stamp = 2;
     while (stamp < stamps && !isFarFromFirst(words, stamp)) {
@@ -136,7 +167,7 @@ final class RowRing {
   }
 
   private static boolean isFarFromFirst(long[] words, int stamp) {
-    return (words[2 * stamp] - words[0] + (1L << (NEAR_BITS - 1))) >>> NEAR_BITS != 0;
+    return farBits(words[2 * stamp] - words[0]) != 0;
   }
 
   long timeNs(long row, int stamp) {
@@ -175,6 +206,43 @@ final class RowRing {
     }
   }
 
+  /** Does the same for the rows at some addresses. */
+  void read(long[] at, RowColumns into) {
+    long[][] words = into.words;
+    readFirstStamps(at, words[0], words[1], into.count);
+    for (int stamp = 1; stamp < stamps; stamp++) {
+      readStamps(at, stamp, words, into.count);
+    }
+    for (int number = 0; number < numbers; number++) {
+      readNumbers(at, number, words[2 * stamps + number], into.count);
+    }
+  }
+
+  private void readFirstStamps(long[] at, long[] timesNs, long[] origins, int count) {
+    for (int i = 0; i < count; i++) {
+      long row = at[i];
+      timesNs[i] = timeNs(row, 0);
+      origins[i] = origin(row, 0);
+    }
+  }
+
+  private void readStamps(long[] at, int stamp, long[][] words, int count) {
+    long[] firstNs = words[0];
+    long[] timesNs = words[2 * stamp];
+    long[] origins = words[2 * stamp + 1];
+    for (int i = 0; i < count; i++) {
+      long row = at[i];
+      timesNs[i] = firstNs[i] + distanceNs(row, stamp);
+      origins[i] = origin(row, stamp);
+    }
+  }
+
+  private void readNumbers(long[] at, int number, long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      values[i] = number(at[i], number);
+    }
+  }
+
   private void readRest(long row, long[] words) {
     for (int stamp = 2; stamp < stamps; stamp++) {
       readStamp(row, words, stamp);
@@ -201,6 +269,44 @@ final class RowRing {
       Memory.putLong(row + numbersAt, words[2 * stamps]);
     }
     return stamps > 2 || numbers > 1 ? grades | writeRest(row, words) : grades;
+  }
+
+  /** Writes the words of some rows to their addresses. */
+  void write(long[] at, RowColumns rows, int from, int to) {
+    long[][] words = rows.words;
+    writeFirstStamps(at, words[0], words[1], from, to);
+    for (int stamp = 1; stamp < stamps; stamp++) {
+      writeStamps(at, stamp, words, from, to);
+    }
+    for (int number = 0; number < numbers; number++) {
+      writeNumbers(at, numbersAt + number * Long.BYTES, words[2 * stamps + number], from, to);
+    }
+  }
+
+  private static void writeFirstStamps(
+      long[] at, long[] timesNs, long[] origins, int from, int to) {
+    for (int i = from; i < to; i++) {
+      Memory.putLong(at[i], timesNs[i]);
+      Memory.putInt(at[i] + Long.BYTES, (int) origins[i]);
+    }
+  }
+
+  private void writeStamps(long[] at, int stamp, long[][] words, int from, int to) {
+    long[] firstNs = words[0];
+    long[] timesNs = words[2 * stamp];
+    long[] origins = words[2 * stamp + 1];
+    int originAt = Long.BYTES + stamp * stampBytes;
+    int distanceAt = originAt - (distanceBits >>> 3);
+    for (int i = from; i < to; i++) {
+      Memory.putLong(at[i] + distanceAt, timesNs[i] - firstNs[i]);
+      Memory.putInt(at[i] + originAt, (int) origins[i]);
+    }
+  }
+
+  private static void writeNumbers(long[] at, int offset, long[] values, int from, int to) {
+    for (int i = from; i < to; i++) {
+      Memory.putLong(at[i] + offset, values[i]);
+    }
   }
 
   private int writeRest(long row, long[] words) {

@@ -1,260 +1,140 @@
 package io.slicewatch.engine.rings;
 
+import static io.slicewatch.rules.program.ColumnFrame.MOST;
+
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
-import io.slicewatch.engine.paths.RowImage;
-import io.slicewatch.engine.paths.RuleFamily;
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.engine.paths.MatchColumns;
 
 /**
- * Finds and replaces the rows of a few hundred different keys of one family, as {@link RingStore}
- * does for one. Each link of their look-ups is a short loop of its own, so that the processor
- * overlaps the cache misses, and nothing is worked out twice.
+ * Looks up the rows of a few hundred different keys. Each link of their look-ups is a short loop of
+ * its own, so that the processor overlaps the cache misses. It goes by hashes alone: a {@link
+ * RowGroup} compares the keys, and changes the rows.
  *
- * <p>Fill the keys, {@link #find}, {@link #read} and {@link #put} any of them, and {@link #finish}.
- * Nothing else may change the store in between. Make a new one often: storing a reference in an old
- * array costs the collector a fence.
+ * <p>Nothing else may change the store between {@link #find} and {@link #finish}.
  */
 public final class RowRun {
-  public static final int MOST = 256;
+  /**
+   * By key, a number that is equal for those that may be in one group: their rows are in one ring,
+   * are all claimed by a snapshot or not, and their keys have about one length.
+   */
+  public final long[] kinds = new long[MOST];
 
-  public final long[] hashes = new long[MOST];
-  public final byte[][] keys = new byte[MOST][];
-  public final int[] keysAt = new int[MOST];
-  public final int[] keyLengths = new int[MOST];
+  // By key, its row or 0, and if it has one, its address and its slot in the index.
+  final int[] refs = new int[MOST];
+  final long[] rows = new long[MOST];
+  final long[] slots = new long[MOST];
 
-  /** What {@link WideKeys} would have, if the events have such keys. */
-  public final byte[][] wideKeys = new byte[MOST][];
+  // The keys whose entries are to go, and to come. Either would move the others' slots.
+  final int[] removed = new int[MOST];
+  final int[] added = new int[MOST + 1];
+  int removedCount;
+  int addedCount;
 
-  public final int[] wideKeysAt = new int[MOST];
-  public final int[] wideKeyLengths = new int[MOST];
-  public final int[] wideHashes = new int[MOST];
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  long touched;
 
   private final RingStore store;
   private final HashIndex index;
-  private final @Nullable RingPage[] pages = new RingPage[MOST];
-  private final int[] refs = new int[MOST];
-  private final long[] rows = new long[MOST];
-
-  /** A key's home bucket, and then its slot or 0. */
-  private final long[] slots = new long[MOST];
-
+  private final int[] hashes = new int[MOST];
+  private final long[] heads = new long[MOST];
   private final long[] lines = new long[2 * MOST + 1];
-  private final long[] loaded = new long[2 * MOST + 1];
-
-  /** The keys whose entries are to go, and to come. Either would move the others' slots. */
-  private final int[] removed = new int[MOST];
-
-  private final int[] added = new int[MOST];
-  private int removedCount;
-  private int addedCount;
-  private int count;
-  private boolean withWideKeys;
-
-  /** Whether a row that was found has wide keys, and they are not those that were given. */
-  private final boolean[] hasOtherKeys = new boolean[MOST];
-
-  /** The ring that got the last new row, and the length of that row's keys. */
-  private @Nullable RowRing target;
-
-  private int targetKeyLength;
 
   public RowRun(RingStore store) {
     this.store = store;
     this.index = store.index;
   }
 
-  /** Looks up the first so many keys. */
-  public void find(RuleFamily family, int keyCount) {
-    find(family, keyCount, false);
+  /** Looks up the keys of the first so many of some matches. A key is named by its index there. */
+  public void find(MatchColumns matches, int[] positions, int count) {
+    listHomes(matches.hashes, positions, count);
+    loadHeads(count);
+    load(listOthers(count));
+    classify(matches, positions, count);
+    load(locate(added, search(count)));
   }
 
-  /** Does the same, for keys that may come with wide ones. */
-  public void find(RuleFamily family, int keyCount, boolean areWide) {
-    withWideKeys = areWide;
-    count = keyCount;
-    target = null;
-    for (int i = 0; i < keyCount; i++) {
-      slots[i] = index.home(RingStore.indexHash(hashes[i]));
+  private void listHomes(long[] rowHashes, int[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      int hash = RingStore.indexHash(rowHashes[positions[i]]);
+      hashes[i] = hash;
+      slots[i] = index.home(hash);
     }
-    load(slots, keyCount);
+  }
+
+  private void loadHeads(int count) {
+    for (int i = 0; i < count; i++) {
+      heads[i] = Memory.getLong(slots[i]);
+    }
+  }
+
+  private int listOthers(int count) {
     int others = 0;
-    for (int i = 0; i < keyCount; i++) {
-      int hash = RingStore.indexHash(hashes[i]);
-      lines[others] = Buckets.other(slots[i], hash);
-      others += Buckets.oneIfOtherIsNeeded(loaded[i], hash);
+    for (int i = 0; i < count; i++) {
+      lines[others] = Buckets.other(slots[i], hashes[i]);
+      others += Buckets.oneIfOtherIsNeeded(heads[i], hashes[i]);
     }
-    load(lines, others);
-    int found = 0;
-    for (int i = 0; i < keyCount; i++) {
-      slots[i] = Buckets.find(slots[i], RingStore.indexHash(hashes[i]));
-      pages[i] = null;
-      added[found] = i;
-      found += (int) (-slots[i] >>> 63);
+    return others;
+  }
+
+  private void load(int lineCount) {
+    long sum = 0;
+    for (int i = 0; i < lineCount; i++) {
+      sum += Memory.getByte(lines[i]);
     }
-    fetchRows(added, found);
-    for (int k = 0; k < found; k++) {
-      compare(family, added[k]);
+    touched = sum;
+  }
+
+  private void classify(MatchColumns matches, int[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      int position = positions[i];
+      kinds[i] =
+          (long) RowRing.keyBytesFor(matches.wideKeyLengths[position]) << Short.SIZE
+              | RowRing.keyBytesFor(matches.keyLengths[position]);
     }
   }
 
-  private void fetchRows(int[] found, int foundCount) {
+  /** Finds the slots, and lists the keys that have one. */
+  private int search(int count) {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      long slot = Buckets.find(slots[i], hashes[i]);
+      slots[i] = slot;
+      refs[i] = 0;
+      added[found] = i;
+      found += (int) (-slot >>> 63);
+    }
+    return found;
+  }
+
+  /** Finds some keys' rows, and lists their cache lines. */
+  private int locate(int[] found, int foundCount) {
     int end = 0;
     for (int k = 0; k < foundCount; k++) {
       int i = found[k];
-      long first = locate(i, Buckets.value(slots[i]));
-      long last = first + page(i).rowBytes - 1;
+      int ref = Buckets.value(slots[i]);
+      RingPage page = store.pages.of(ref);
+      long first = page.address(RingPages.numberOf(ref));
+      long last = first + page.rowBytes - 1;
+      refs[i] = ref;
+      rows[i] = first;
+      kinds[i] |= (long) page.kind(RingPages.numberOf(ref)) << Integer.SIZE;
       lines[end++] = first;
       lines[end] = last;
       end += (int) (-((first ^ last) & -Memory.LINE_BYTES) >>> 63);
     }
-    load(lines, end);
-  }
-
-  private long locate(int i, int ref) {
-    RingPage page = store.pages.of(ref);
-    refs[i] = ref;
-    pages[i] = page;
-    rows[i] = page.address(RingPages.numberOf(ref));
-    return rows[i];
-  }
-
-  @SuppressWarnings("NullAway")
-  private RingPage page(int i) {
-    return pages[i];
-  }
-
-  private void load(long[] from, int lineCount) {
-    long[] into = loaded;
-    for (int i = 0; i < lineCount; i++) {
-      into[i] = Memory.getByte(from[i]);
-    }
-  }
-
-  /** Makes sure that the first row with a key's hash is that key's. */
-  private void compare(RuleFamily family, int i) {
-    RowRing ring = page(i).ring;
-    hasOtherKeys[i] = false;
-    if (!(withWideKeys && ring.isWide && ring.familyId == family.id && storesWideKeys(i))) {
-      compareOwnKey(family, i);
-      hasOtherKeys[i] =
-          pages[i] != null && page(i).ring.isWide && !(withWideKeys && storesWideKeys(i));
-    }
-  }
-
-  private boolean storesWideKeys(int i) {
-    return page(i).ring.stores(rows[i], wideKeys[i], wideKeysAt[i], wideKeyLengths[i]);
-  }
-
-  private void compareOwnKey(RuleFamily family, int i) {
-    if (!page(i).ring.hasKey(rows[i], family, keys[i], keysAt[i], keyLengths[i])) {
-      int ref = (int) store.find(hashes[i], family, keys[i], keysAt[i], keyLengths[i]);
-      pages[i] = null;
-      if (ref != 0) {
-        locate(i, ref);
-        slots[i] = index.slot(RingStore.indexHash(hashes[i]), ref);
-      }
-    }
-  }
-
-  /** Returns the members that have a part in a key's row. Some may have expired. */
-  public long members(int i) {
-    RingPage page = pages[i];
-    return page == null ? 0 : page.ring.shape.members;
-  }
-
-  /** Returns false only if a key's row has a wide part, and other wide keys were given. */
-  public boolean hasWideKeys(int i) {
-    return pages[i] == null || !withWideKeys || !hasOtherKeys[i];
-  }
-
-  /** Returns the {@linkplain RingStore place} that a key's row had when it was found. */
-  public long place(int i) {
-    return pages[i] == null ? RingStore.NONE : Integer.toUnsignedLong(refs[i]);
-  }
-
-  /** Reads a row that was found. */
-  public void read(int i, RowImage into) {
-    RowRing ring = page(i).ring;
-    into.shape = ring.shape;
-    ring.read(rows[i], into.words);
-  }
-
-  /** Does what {@link RingStore#put} does, once for a key. */
-  public void put(int i, RowImage row) {
-    RingPage page = pages[i];
-    if (page != null && hasOtherKeys[i]) {
-      keepStoredKeys(i);
-    }
-    long ofKeys = RowSums.hashes(hashes[i], wideHashes[i]);
-    if (page == null) {
-      refs[i] = append(i, ofKeys, row);
-      added[addedCount++] = i;
-      return;
-    }
-    int number = RingPages.numberOf(refs[i]);
-    if (page.mayOverwrite(number, row)) {
-      store.overwrite(page, rows[i], row.words, ofKeys);
-      return;
-    }
-    store.end(page, number, ofKeys);
-    if (row.shape.members == 0) {
-      removed[removedCount++] = i;
-    } else {
-      Buckets.replace(slots[i], append(i, ofKeys, row));
-    }
-  }
-
-  private void keepStoredKeys(int i) {
-    WideKeys stored = store.readWideKeys(place(i), new WideKeys());
-    wideKeys[i] = stored.bytes;
-    wideKeysAt[i] = stored.at;
-    wideKeyLengths[i] = stored.length;
-    wideHashes[i] = stored.hash;
-  }
-
-  private int append(int i, long ofKeys, RowImage row) {
-    boolean isWide = RowRing.isWide(row.shape);
-    int length = isWide ? wideKeyLengths[i] : keyLengths[i];
-    RowRing ring = target;
-    RingPage page = ring == null ? null : ring.last;
-    if (page == null
-        || page.ring.shape.id != row.shape.id
-        || length != targetKeyLength
-        || page.ring.isFar != RowRing.hasFarStamps(row)
-        || page.isFull()) {
-      page = aim(i, length, row);
-    }
-    byte[] bytes = isWide ? wideKeys[i] : keys[i];
-    return store.append(page, ofKeys, bytes, isWide ? wideKeysAt[i] : keysAt[i], length, row.words);
-  }
-
-  /** Picks the page for a row, and fetches the room that the first in a run is about to fill. */
-  private RingPage aim(int i, int length, RowImage row) {
-    RingPage page = store.lastPage(row, length);
-    if (target == null || page.count == 0) {
-      long end = page.address(Math.min(page.capacity, page.count + count - i));
-      int lineCount = 0;
-      for (long line = page.address(page.count); line < end && lineCount < lines.length; ) {
-        lines[lineCount++] = line;
-        line += Memory.LINE_BYTES;
-      }
-      load(lines, lineCount);
-    }
-    target = page.ring;
-    targetKeyLength = length;
-    return page;
+    return end;
   }
 
   /** Brings the index up to date. */
   public void finish() {
     for (int k = 0; k < removedCount; k++) {
-      index.removeInPlace(slots[removed[k]], RingStore.indexHash(hashes[removed[k]]));
+      index.removeInPlace(slots[removed[k]], hashes[removed[k]]);
     }
     index.resizeAfter(removedCount);
     for (int k = 0; k < addedCount; k++) {
-      index.add(RingStore.indexHash(hashes[added[k]]), refs[added[k]]);
+      index.add(hashes[added[k]], refs[added[k]]);
     }
     removedCount = 0;
     addedCount = 0;

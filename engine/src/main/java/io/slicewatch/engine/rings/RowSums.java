@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.DigestTerms;
+import io.slicewatch.engine.paths.RowColumns;
 
 /**
  * Sums over some of a ring's rows, from which each rule's share of the digest follows. Each term is
@@ -10,6 +11,7 @@ import io.slicewatch.engine.DigestTerms;
 final class RowSums {
   private final RowRing ring;
   private final long[] sums;
+  private final long[] four = new long[4];
   private final int width;
   private final int setSize;
 
@@ -60,11 +62,48 @@ final class RowSums {
     }
   }
 
+  /** Adds some rows, or takes them away. */
+  void add(RowColumns rows, long[] hashes, int sign) {
+    for (int set = 0; set < sums.length; set += setSize) {
+      for (int timed = 0; timed < Math.max(1, ring.timedStamps.length); timed++) {
+        long[] timesNs = rows.words[2 * (timed == 0 ? timedStamp : ring.timedStamps[timed])];
+        for (int number = 0; number < width - 1; number++) {
+          sumFour(hashes, set > 0, timesNs, rows.words[numberWord + number], rows.count);
+          int at = set + (1 + timed) * width;
+          sums[set] += timed + number == 0 ? sign * four[0] : 0;
+          sums[set + 1 + number] += timed == 0 ? sign * four[1] : 0;
+          sums[at] += number == 0 ? sign * four[2] : 0;
+          sums[at + 1 + number] += sign * four[3];
+        }
+      }
+    }
+  }
+
   private void add(long hashes, int sign, long timeNs, long number) {
     addFour(0, sign * weight(hashes, false), timeNs, number);
     if (sums.length > 4) {
       addFour(4, sign * weight(hashes, true), timeNs, number);
     }
+  }
+
+  /** Leaves in {@link #four} what {@link #addFour} would add for some rows. */
+  private void sumFour(long[] hashes, boolean isWide, long[] timesNs, long[] numbers, int count) {
+    long weights = 0;
+    long byNumber = 0;
+    long byTime = 0;
+    long byBoth = 0;
+    for (int i = 0; i < count; i++) {
+      long weight = weight(hashes[i], isWide);
+      long timed = weight * timesNs[i];
+      weights += weight;
+      byNumber += weight * numbers[i];
+      byTime += timed;
+      byBoth += timed * numbers[i];
+    }
+    four[0] = weights;
+    four[1] = byNumber;
+    four[2] = byTime;
+    four[3] = byBoth;
   }
 
   private void addFour(int at, long weight, long timeNs, long number) {

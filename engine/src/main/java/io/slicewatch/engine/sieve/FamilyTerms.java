@@ -3,11 +3,12 @@ package io.slicewatch.engine.sieve;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
-import io.slicewatch.engine.order.BatchMatches;
 import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.RaceTerms;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.rules.program.ColumnFrame;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What the engine allows the sieve to do with one family's rules in one pass. */
 final class FamilyTerms {
   private static final double FADING = 0.95;
+  private static final int BUSY_WORDS = 32;
 
   // The costs of a step, and of setting up a search, in units of asking one page for children.
   private static final int PAGES_PER_STEP = 4;
@@ -51,15 +53,17 @@ final class FamilyTerms {
       this.races = new RaceTerms(engine.races(), rule);
     }
 
-    int hash(BatchMatches batch, int match) {
-      return isWide && !isAskedByOwnKey ? batch.wideHash(match) : (int) batch.hashes[match];
+    int hash(MatchColumns matches, int position) {
+      return isWide && !isAskedByOwnKey
+          ? matches.wideHashes[position]
+          : (int) matches.hashes[position];
     }
 
     /** Whether the engine keeps more than a row about a match's binding, or about its parent. */
-    boolean keeps(BatchMatches batch, int match) {
-      boolean keeps = keeps(mask, hash(batch, match));
+    boolean keeps(MatchColumns matches, int position) {
+      boolean keeps = keeps(mask, hash(matches, position));
       for (int i = 0; (raced != null || doubted != null) && i < parentMasks.length; i++) {
-        keeps |= keeps(parentMasks[i], batch.parentHash(match, i));
+        keeps |= keeps(parentMasks[i], matches.parentHashes[i][position]);
       }
       return keeps;
     }
@@ -70,9 +74,9 @@ final class FamilyTerms {
           || (doubted != null && doubted.mayHave(keys, hash, orLarger));
     }
 
-    void markKept(int keys, int[] hashes, int count, boolean[] marks) {
+    void markKept(int keys, int[] hashes, int count, int[] marks) {
       for (int i = 0; i < count; i++) {
-        marks[i] |= keeps(keys, hashes[i]);
+        marks[i] |= keeps(keys, hashes[i]) ? ColumnFrame.ALONE : 0;
       }
     }
   }
@@ -118,8 +122,8 @@ final class FamilyTerms {
 
   private double recentParents;
 
-  /** Bit i is set if a busy parent's hash is i modulo 64. */
-  private long busyBits;
+  /** Bit i is set if a busy parent's hash is i modulo their number. */
+  private final long[] busyBits = new long[BUSY_WORDS];
 
   /** Is good until the program changes. */
   FamilyTerms(RuleFamily family, Engine engine, RingStore rings) {
@@ -239,27 +243,30 @@ final class FamilyTerms {
    * Returns those of some members for which the engine holds a match's binding, or its parent. The
    * match must have the keys of all of them.
    */
-  long heldByEngine(long some, BatchMatches batch, int match) {
+  long heldByEngine(long some, MatchColumns matches, int position) {
     long found = 0;
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
-      int at = member.isWide ? batch.wideKeyAt(match) : batch.keyAt(match);
-      int hash = member.hash(batch, match);
+      int at = member.isWide ? matches.wideKeysAt[position] : matches.keysAt[position];
+      int hash = member.hash(matches, position);
       boolean hasRow =
           member.hasEngineRows
               && (member.isAskedByOwnKey
                   ? rings.engineMayHaveRows(member.rule, member.mask, hash)
-                  : rings.engineHasRow(member.rule, hash, batch.keyBytes(match), at));
-      found |= hasRow || member.keeps(batch, match) ? Long.lowestOneBit(rest) : 0;
+                  : rings.engineHasRow(member.rule, hash, matches.bytes, at));
+      found |= hasRow || member.keeps(matches, position) ? Long.lowestOneBit(rest) : 0;
     }
     return found;
   }
 
   /** Marks at least those of the first so many heads for which that gives any member. */
-  void markHeld(long some, MatchWindow window, int[] heads, int count, boolean[] marks) {
+  void markHeld(long some, MatchColumns matches, int[] heads, int count, int[] marks) {
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
-      int[] hashes = window.keyHashes(heads, count, member.isWide && !member.isAskedByOwnKey);
+      int[] hashes =
+          member.isWide && !member.isAskedByOwnKey
+              ? pick(matches.wideHashes, heads, count, matches.scratch)
+              : pickLowHalves(matches.hashes, heads, count, matches.scratch);
       if (member.hasEngineRows) {
         rings.markEngineRows(member.rule, member.mask, hashes, count, marks);
       }
@@ -267,32 +274,52 @@ final class FamilyTerms {
         member.markKept(member.mask, hashes, count, marks);
         for (int i = 0; i < member.parentMasks.length; i++) {
           member.markKept(
-              member.parentMasks[i], window.parentHashes(heads, count, i), count, marks);
+              member.parentMasks[i],
+              pick(matches.parentHashes[i], heads, count, matches.scratch),
+              count,
+              marks);
         }
       }
     }
   }
 
+  private static int[] pick(int[] column, int[] heads, int count, int[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = column[heads[i]];
+    }
+    return into;
+  }
+
+  private static int[] pickLowHalves(long[] column, int[] heads, int count, int[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = (int) column[heads[i]];
+    }
+    return into;
+  }
+
   /** Marks those of the first so many heads that are {@link #underBusyParent}. */
-  void markBusyParents(MatchWindow window, int[] heads, int count, boolean[] marks) {
-    for (int parent = 0; busyBits != 0 && parent < parentMasks.length; parent++) {
-      int[] hashes = window.parentHashes(heads, count, parent);
+  void markBusyParents(MatchColumns matches, int[] heads, int count, int[] marks) {
+    for (int parent = 0; parent < parentMasks.length; parent++) {
+      int[] hashes = matches.parentHashes[parent];
       for (int i = 0; i < count; i++) {
-        marks[i] |= isBusy(parent, hashes[i]);
+        if (isBusy(parent, hashes[heads[i]])) {
+          marks[i] = ColumnFrame.ALONE;
+        }
       }
     }
   }
 
   /** Moves a member's instance for a match from the engine, unless that keeps more about it. */
-  void takeBack(int index, BatchMatches batch, int match) {
+  void takeBack(int index, MatchColumns matches, int position) {
     Member member = member(index);
-    if ((!member.isWide || batch.hasWideKeys(match)) && !member.keeps(batch, match)) {
+    if ((!member.isWide || matches.wideKeyLengths[position] != 0)
+        && !member.keeps(matches, position)) {
       rings.takeBack(
           member.rule,
-          batch.hashes[match],
-          batch.keyBytes(match),
-          member.isWide ? batch.wideKeyAt(match) : batch.keyAt(match),
-          member.isWide ? batch.wideKeyLength(match) : batch.keyLength(match));
+          matches.hashes[position],
+          matches.bytes,
+          member.isWide ? matches.wideKeysAt[position] : matches.keysAt[position],
+          member.isWide ? matches.wideKeyLengths[position] : matches.keyLengths[position]);
     }
   }
 
@@ -312,19 +339,23 @@ final class FamilyTerms {
     }
   }
 
+  boolean hasBusyParents() {
+    return !busyParents.isEmpty();
+  }
+
   void noteBusyParent(int mask, int hash) {
     for (int i = 0; i < parentMasks.length; i++) {
       if (parentMasks[i] == mask) {
         busyParents.add((long) i << Integer.SIZE | Integer.toUnsignedLong(hash));
-        busyBits |= 1L << hash;
+        busyBits[hash >>> 6 & (BUSY_WORDS - 1)] |= 1L << hash;
       }
     }
   }
 
   /** Returns those of some members for which a match's binding has a parent with an event. */
-  long underBusyParent(long some, BatchMatches batch, int match) {
-    for (int i = 0; busyBits != 0 && (some & children) != 0 && i < parentMasks.length; i++) {
-      if (isBusy(i, batch.parentHash(match, i))) {
+  long underBusyParent(long some, MatchColumns matches, int position) {
+    for (int i = 0; hasBusyParents() && (some & children) != 0 && i < parentMasks.length; i++) {
+      if (isBusy(i, matches.parentHashes[i][position])) {
         return some & children;
       }
     }
@@ -332,7 +363,7 @@ final class FamilyTerms {
   }
 
   private boolean isBusy(int parent, int hash) {
-    return (busyBits >>> hash & 1) != 0
+    return (busyBits[hash >>> 6 & (BUSY_WORDS - 1)] >>> hash & 1) != 0
         && busyParents.contains((long) parent << Integer.SIZE | Integer.toUnsignedLong(hash));
   }
 
@@ -341,7 +372,9 @@ final class FamilyTerms {
     hasDue = false;
     openingSlots = 0;
     Arrays.fill(membersBySlot, 0);
-    busyParents.clear();
-    busyBits = 0;
+    if (hasBusyParents()) {
+      busyParents.clear();
+      Arrays.fill(busyBits, 0);
+    }
   }
 }

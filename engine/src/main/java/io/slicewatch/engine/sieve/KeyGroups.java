@@ -1,95 +1,133 @@
 package io.slicewatch.engine.sieve;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
- * Copies the matches of a window's keys with several events, so that each key's lie together.
+ * Groups the positions of a pass by their hashes. A group is named by its <em>head</em>, which is
+ * the last of its positions.
  *
- * <p>Following a key's links instead misses the cache in five arrays for each event. Two sweeps
- * over the window read those in order.
+ * <p>A textbook hash table guesses a branch wrong for every third position. Here each position is
+ * written to its slot, over whatever is there, and then reads its slot back. If the position that
+ * it finds has its hash, that is its head. The few others try again with other slots.
  */
 final class KeyGroups {
-  private final MatchWindow window;
+  /** By position, the head of its group. */
+  int[] heads = {};
 
-  /** By position plus one, a key's index among those with several events plus one, or 0. */
-  private int[] groupByPosition = {};
+  /** By position, how many its group has, or 0 if it is no head. */
+  int[] sizes = {};
 
-  /** The positions to copy, falling. */
-  private int[] positions = {};
+  /** The heads of the groups that have several positions. */
+  int[] several = {};
 
-  /** By group, where its copies start. The last one's end follows. */
-  private int[] starts = {};
+  int severalCount;
 
-  KeyGroups(MatchWindow window) {
-    this.window = window;
+  /** The positions of those groups, one after another, and each in rising order. */
+  int[] grouped = {};
+
+  /** By head of such a group, where it ends in {@link #grouped}. */
+  int[] ends = {};
+
+  private int[] table = {};
+  private int[] waiting = {};
+
+  /** Groups the first so many hashes, but leaves each of some rising positions alone. */
+  void group(long[] hashes, int size, IntList apart) {
+    if (heads.length < hashes.length) {
+      heads = new int[hashes.length];
+      sizes = new int[hashes.length];
+      ends = new int[hashes.length];
+      grouped = new int[hashes.length];
+      several = new int[hashes.length / 2 + 1];
+      waiting = new int[hashes.length];
+    }
+    long factor = 0x9E37_79B9_7F4A_7C15L;
+    for (int left = listAllBut(apart, size); left > 0; factor *= 0xD6E8_FEB8_6659_FD93L) {
+      int shift = Long.numberOfLeadingZeros(Math.min(4L * left, size));
+      table = table.length > -1L >>> shift ? table : new int[(int) (-1L >>> shift) + 1];
+      write(hashes, left, factor, shift);
+      left = readBack(hashes, left, factor, shift);
+    }
+    gather(size);
   }
 
-  /** Copies the matches of the keys whose heads pass a test. */
-  void copy(IntPredicate isWanted) {
-    int size = window.size;
-    int groups = window.headCount - window.aloneCount;
-    if (groups == 0) {
-      return;
-    } else if (positions.length <= size) {
-      positions = new int[window.hashes.length + 1];
-      groupByPosition = new int[positions.length];
+  private int listAllBut(IntList apart, int size) {
+    for (int passed = 0, from = 0; passed <= apart.size(); passed++) {
+      int to = passed < apart.size() ? apart.get(passed) : size;
+      for (int position = from; position < to; position++) {
+        waiting[position - passed] = position;
+      }
+      if (to < size) {
+        heads[to] = to;
+      }
+      from = to + 1;
     }
-    starts = starts.length >= groups + 2 ? starts : new int[2 * groups + 2];
-    Arrays.fill(groupByPosition, 0, size + 1, 0);
-    Arrays.fill(starts, 0, groups + 2, 0);
-    for (int group = 1; group <= groups; group++) {
-      int head = window.heads[window.aloneCount + group - 1];
-      groupByPosition[head + 1] = isWanted.test(head) ? group : 0;
-    }
-    int count = list();
+    return size - apart.size();
+  }
+
+  private void write(long[] hashes, int count, long factor, int shift) {
     for (int i = 0; i < count; i++) {
-      starts[groupByPosition[positions[i] + 1]]++;
-    }
-    starts[0] = size;
-    for (int group = 1; group <= groups + 1; group++) {
-      starts[group] += starts[group - 1];
-    }
-    window.reserveCopies(count);
-    for (int i = 0; i < count; i++) {
-      window.copy(positions[i], --starts[groupByPosition[positions[i] + 1]]);
+      int position = waiting[i];
+      table[(int) ((hashes[position] * factor) >>> shift)] = position;
     }
   }
 
-  /** Hands each group down its key's links, and lists the positions that have one. */
-  private int list() {
-    int[] groups = groupByPosition;
-    int[] previous = window.previous;
+  private int readBack(long[] hashes, int count, long factor, int shift) {
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int position = waiting[i];
+      long hash = hashes[position];
+      int head = table[(int) ((hash * factor) >>> shift)];
+      long difference = hashes[head] ^ hash;
+      heads[position] = head;
+      waiting[left] = position;
+      left += (int) ((difference | -difference) >>> 63);
+    }
+    return left;
+  }
+
+  private void gather(int size) {
+    Arrays.fill(sizes, 0, size, 0);
+    int followers = count(size);
+    listSeveral(size);
+    for (int i = 0, start = 0; i < severalCount; i++) {
+      int head = several[i];
+      ends[head] = start;
+      start += sizes[head];
+    }
+    place(waiting, followers);
+    place(several, severalCount);
+  }
+
+  /** Counts each group, and lists the positions that are no heads. */
+  private int count(int size) {
+    int followers = 0;
+    for (int position = 0; position < size; position++) {
+      int head = heads[position];
+      sizes[head]++;
+      waiting[followers] = position;
+      followers += (position - head) >>> 31;
+    }
+    return followers;
+  }
+
+  private void listSeveral(int size) {
     int count = 0;
-    for (int position = window.size - 1; position >= 0; position--) {
-      int group = groups[position + 1];
-      groups[previous[position] + 1] = group;
-      positions[count] = position;
-      count += -group >>> 31;
+    for (int position = 0; position < size; position++) {
+      several[count] = position;
+      count += (1 - sizes[position]) >>> 31;
     }
-    return count;
+    severalCount = count;
   }
 
-  /** Where the copies of a key start, given its index in the window's heads. */
-  int start(int index) {
-    return starts[index - window.aloneCount + 1];
-  }
-
-  /** How many there are, which is 0 for a key that was not wanted. */
-  int size(int index) {
-    return start(index + 1) - start(index);
-  }
-
-  /** Does what {@link MatchWindow#collect} does, but with the copies, if there are any. */
-  int collect(int index, int from) {
-    int count = size(index);
-    for (int i = 0, last = start(index) + count - 1; i < count; i++) {
-      window.order[from + i] = last - i;
+  private void place(int[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      int position = positions[i];
+      grouped[ends[heads[position]]++] = position;
     }
-    return count == 0 ? window.collect(window.heads[index], from) : from + count;
   }
 
   long bytes() {
-    return (long) Integer.BYTES * (2L * positions.length + starts.length);
+    return Integer.BYTES * (6L * heads.length + table.length);
   }
 }

@@ -24,31 +24,16 @@ final class KeyScan {
   }
 
   void run() {
-    window.groups.copy(steps::needsEachEvent);
-    for (int from = window.aloneCount; from < window.headCount; ) {
-      from = takeSeveral(from);
-    }
-  }
-
-  /** Takes some of the keys that have more, and returns the index of the next. */
-  private int takeSeveral(int from) {
-    int to = from;
-    int events = 0;
-    for (; to < window.headCount && to - from < CHUNK && events < 2 * CHUNK; to++) {
-      int head = window.heads[to];
-      hashes[to - from] = window.hashes[head];
-      int size = window.groups.size(to);
-      if (size > 0 && size < KeySums.LEAST_EVENTS) {
-        events = window.groups.collect(to, events);
-      } else {
-        window.order[events++] = head;
+    int[] heads = window.groups.several;
+    for (int from = 0; from < window.groups.severalCount; from += CHUNK) {
+      int count = Math.min(CHUNK, window.groups.severalCount - from);
+      for (int i = 0; i < count; i++) {
+        hashes[i] = window.matches.hashes[heads[from + i]];
+      }
+      rings.fetch(hashes, 0, count);
+      for (int i = 0; i < count; i++) {
+        steps.takeSeveral(heads[from + i]);
       }
     }
-    window.touchEvents(window.order, 0, events);
-    rings.fetch(hashes, 0, to - from);
-    for (int i = from; i < to; i++) {
-      steps.takeSeveral(i);
-    }
-    return to;
   }
 }

@@ -1,8 +1,7 @@
 package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.order.BatchMatches;
-import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.ShapePart;
@@ -26,6 +25,7 @@ final class KeySteps {
   private final RingStore rings;
   private final Moves moves;
   private final MatchWindow window;
+  private final PassMatches matches;
   private final UndoLog undoLog;
   private final PassTerms pass;
   private final KeySums sums;
@@ -55,6 +55,7 @@ final class KeySteps {
     this.rings = rings;
     this.moves = rings.moves();
     this.window = window;
+    this.matches = window.matches;
     this.undoLog = undoLog;
     this.pass = pass;
     this.sums = new KeySums(window, pass, moves);
@@ -64,31 +65,24 @@ final class KeySteps {
 
   /** An event that is not due matters to its row only if it can race with a deadline that is. */
   private boolean needsRow(int position) {
-    long timeNs = window.timesNs[position];
+    long timeNs = matches.timesNs[position];
     return timeNs > times.cutNs()
-        && (timeNs <= times.untilNs() || pass.families[window.entrances[position]].hasDue);
+        && (timeNs <= times.untilNs() || pass.families[matches.entrances[position]].hasDue);
   }
 
   /** Whether a key's events do nothing unless it has an instance, or the engine knows it. */
   private boolean mayBeIdle(int head) {
-    int opening = pass.families[window.entrances[head]].openingSlots;
+    int opening = pass.families[matches.entrances[head]].openingSlots;
     return (window.summaries[head] & (opening | MatchWindow.UNUSUAL)) == 0;
-  }
-
-  /** Whether a key's events will surely be read, and none is unusual. */
-  boolean needsEachEvent(int head) {
-    return !mayBeIdle(head) && (window.summaries[head] & MatchWindow.UNUSUAL) == 0;
   }
 
   /** Takes a key that has one event. */
   void takeAlone(int head) {
-    FamilyTerms terms = pass.families[window.entrances[head]];
-    long members = pass.applying[window.entrances[head]];
-    BatchMatches batch = window.batch(head);
-    int match = window.match(head);
-    long eventful = times.isDue(window.timesNs[head]) ? pass.wanting[window.entrances[head]] : 0;
-    eventful |= window.isOdd[head] ? members : terms.underBusyParent(members, batch, match);
-    if (needsRow(head) || eventful != 0 || terms.heldByEngine(members, batch, match) != 0) {
+    FamilyTerms terms = pass.families[matches.entrances[head]];
+    long members = pass.applying[matches.entrances[head]];
+    long eventful = times.isDue(matches.timesNs[head]) ? pass.wanting[matches.entrances[head]] : 0;
+    eventful |= window.isOdd(head) ? members : terms.underBusyParent(members, matches, head);
+    if (needsRow(head) || eventful != 0 || terms.heldByEngine(members, matches, head) != 0) {
       find(head, terms);
       read(terms);
       window.order[0] = head;
@@ -97,17 +91,16 @@ final class KeySteps {
     }
   }
 
-  /** Takes a key that has more, given its index in the window's heads. */
-  void takeSeveral(int index) {
-    int head = window.heads[index];
-    FamilyTerms terms = pass.families[window.entrances[head]];
+  /** Takes a key that has more. */
+  void takeSeveral(int head) {
+    FamilyTerms terms = pass.families[matches.entrances[head]];
     int slots = window.summaries[head] & ~MatchWindow.UNUSUAL;
     widest = window.widest(head, pass);
-    boolean isWide = pass.entrances[window.entrances[widest]].isWide();
+    boolean isWide = pass.entrances[matches.entrances[widest]].isWide();
     long members =
         terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide | terms.family.steppedByOwnKey);
     boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
-    long eventful = terms.underBusyParent(members, window.batch(widest), window.match(widest));
+    long eventful = terms.underBusyParent(members, matches, widest);
     find(head, terms);
     if (place == RingStore.NONE
         && mayBeIdle(head)
@@ -117,20 +110,20 @@ final class KeySteps {
         && heldByEngine(terms, members) == 0) {
       return;
     }
-    int count = window.groups.collect(index, 0);
+    int count = window.collect(head, 0);
     boolean isUsual = !mayRace && !isWide && eventful == 0 && slots == window.summaries[head];
     if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
       return;
     } else if (!window.haveOneKey(count)) {
-      forwardEach(head, terms, window.collect(head, 0), members);
+      forwardEach(head, terms, count, members);
       return;
     }
     eventful |= astray(terms, count, members);
     for (int i = 0; slots != window.summaries[head] && i < count; i++) {
       int position = window.order[i];
-      eventful |= window.isOdd[position] ? pass.applying[window.entrances[position]] : 0;
+      eventful |= window.isOdd(position) ? pass.applying[matches.entrances[position]] : 0;
       eventful |=
-          times.isDue(window.timesNs[position]) ? pass.wanting[window.entrances[position]] : 0;
+          times.isDue(matches.timesNs[position]) ? pass.wanting[matches.entrances[position]] : 0;
     }
     read(terms);
     if (!mayRace && isInert(count, members)) {
@@ -159,25 +152,25 @@ final class KeySteps {
   }
 
   private long heldByEngine(FamilyTerms terms, long members) {
-    return terms.heldByEngine(members, window.batch(widest), window.match(widest));
+    return terms.heldByEngine(members, matches, widest);
   }
 
   /** Returns the wide members, if a key's events and its row are of more than one binding. */
   private long astray(FamilyTerms terms, int count, long members) {
     long wide = members & terms.family.wide;
-    if (wide == 0 || !pass.entrances[window.entrances[widest]].isWide()) {
+    if (wide == 0 || !pass.entrances[matches.entrances[widest]].isWide()) {
       return 0;
     }
     window.wideKeys(widest, wideKeys);
     boolean agree = place == RingStore.NONE || rings.hasWideKeys(place, wideKeys);
-    return agree && window.haveWideKeys(count, wideKeys, pass) ? 0 : wide;
+    return agree && window.haveWideKeys(count, wideKeys) ? 0 : wide;
   }
 
   /** Whether no event of a key has a line to try, or a deadline to race with. */
   private boolean isInert(int count, long members) {
     boolean isInert = (row.shape.timed & members) == 0;
     for (int i = 0; isInert && i < count; i++) {
-      int entrance = window.entrances[window.order[i]];
+      int entrance = matches.entrances[window.order[i]];
       isInert = moves.isInert(row.shape, pass.entrances[entrance], pass.applying[entrance]);
     }
     return isInert;
@@ -213,7 +206,7 @@ final class KeySteps {
     }
     if (eventful != 0) {
       forwarded.add(head, terms, eventful);
-      if (eventful == held && terms.mayOpen && (window.hashes[head] + turn) % RETURN_ODDS == 0) {
+      if (eventful == held && terms.mayOpen && (matches.hashes[head] + turn) % RETURN_ODDS == 0) {
         returning.add(head);
       }
     }
@@ -224,26 +217,19 @@ final class KeySteps {
     if (!hasStepped || (place == RingStore.NONE && row.shape.members == 0)) {
       return false;
     }
-    window.put(rings, widest, place, row, wideKeys);
+    boolean isWide = row.shape.isWide && matches.wideKeyLengths[widest] != 0;
+    window.put(rings, widest, place, row, isWide ? window.wideKeys(widest, wideKeys) : null);
     return true;
   }
 
   private void handOver(int head, long members) {
     if (place != RingStore.NONE) {
-      place = rings.handOver(window.hashes[head], place, members);
+      place = rings.handOver(matches.hashes[head], place, members);
     }
   }
 
   private void find(int position, FamilyTerms terms) {
-    BatchMatches batch = window.batch(position);
-    int match = window.match(position);
-    place =
-        rings.find(
-            window.hashes[position],
-            terms.family,
-            batch.keyBytes(match),
-            batch.keyAt(match),
-            batch.keyLength(match));
+    place = window.find(rings, terms.family, position);
   }
 
   /** Reads the row that was found, less the parts that have expired. */
@@ -269,7 +255,7 @@ final class KeySteps {
     long nextNs = Long.MAX_VALUE;
     for (int i = 0; i < count && members != 0; i++) {
       int position = window.order[i];
-      long timeNs = window.timesNs[position];
+      long timeNs = matches.timesNs[position];
       if (timeNs > times.untilNs()) {
         nextNs = timeNs;
         break;
@@ -292,20 +278,17 @@ final class KeySteps {
   }
 
   private long step(int position, long members) {
-    int entrance = window.entrances[position];
+    int entrance = matches.entrances[position];
     hasStepped = true;
-    return step(
+    return moves.step(
+        row,
         pass.entrances[entrance],
         members & pass.applying[entrance],
-        window.batch(position),
-        window.match(position),
-        window.timesNs[position]);
-  }
-
-  private long step(Entrance entrance, long members, BatchMatches batch, int match, long timeNs) {
-    int origin = batch.origin(match);
-    return moves.step(
-        row, entrance, members, batch.bytes(), batch.fieldsAt(match), timeNs, origin, !isSure);
+        matches.bytes,
+        matches.fieldsAt[position],
+        matches.timesNs[position],
+        matches.origins[position],
+        !isSure);
   }
 
   /**
@@ -353,9 +336,9 @@ final class KeySteps {
     }
     for (int i = 0; i < heads.size(); i++) {
       int head = heads.get(i);
-      long members = among[window.entrances[head]] & ~forwarded.members(head);
+      long members = among[matches.entrances[head]] & ~forwarded.members(head);
       if (members != 0) {
-        takeAgain(head, pass.families[window.entrances[head]], members);
+        takeAgain(head, pass.families[matches.entrances[head]], members);
       }
     }
   }
@@ -364,7 +347,7 @@ final class KeySteps {
     int count = window.collect(head, 0);
     long members = 0;
     for (int i = 0; i < count; i++) {
-      members |= candidates & pass.applying[window.entrances[window.order[i]]];
+      members |= candidates & pass.applying[matches.entrances[window.order[i]]];
     }
     window.sort(count);
     widest = window.widest(head, pass);

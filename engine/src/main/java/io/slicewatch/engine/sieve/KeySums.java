@@ -1,6 +1,6 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Addends;
 import io.slicewatch.engine.paths.Moves;
 import io.slicewatch.engine.paths.RowImage;
@@ -19,9 +19,8 @@ final class KeySums {
   /** Fewer events are stepped sooner than their sums are checked. */
   static final int LEAST_EVENTS = 32;
 
-  private static final int CHUNK = 256;
-
   private final MatchWindow window;
+  private final PassMatches matches;
   private final PassTerms pass;
   private final Moves moves;
   private final int[] lastBySlot = new int[RuleFamily.MOST_SLOTS];
@@ -29,6 +28,7 @@ final class KeySums {
 
   KeySums(MatchWindow window, PassTerms pass, Moves moves) {
     this.window = window;
+    this.matches = window.matches;
     this.pass = pass;
     this.moves = moves;
   }
@@ -47,7 +47,7 @@ final class KeySums {
       return false;
     }
     Sums sums = moves.sums;
-    sums.start(row, window.timesNs[first]);
+    sums.start(row, matches.timesNs[first]);
     int[] lasts =
         Arrays.stream(lastBySlot)
             .filter(last -> last != MatchWindow.NONE && last != first)
@@ -56,7 +56,7 @@ final class KeySums {
             .mapToInt(Integer::intValue)
             .toArray();
     for (int last : lasts) {
-      int entrance = window.entrances[last];
+      int entrance = matches.entrances[last];
       Addends addends = sums.addends(pass.entrances[entrance], pass.applying[entrance]);
       addendsBySlot[slot(last)] = addends;
       if (addends == null) {
@@ -81,7 +81,7 @@ final class KeySums {
     int first = MatchWindow.NONE;
     for (int i = 0; i < count; i++) {
       int position = window.order[i];
-      if (times.isDue(window.timesNs[position])) {
+      if (times.isDue(matches.timesNs[position])) {
         int slot = slot(position);
         if (lastBySlot[slot] == MatchWindow.NONE
             || window.compare(position, lastBySlot[slot]) > 0) {
@@ -95,44 +95,33 @@ final class KeySums {
 
   /** Takes the due events but the first, and tells whether all the events have its key. */
   private boolean gather(int count, int first, PassTimes times) {
-    BatchMatches ofFirst = window.batch(first);
-    byte[] key = ofFirst.keyBytes(window.match(first));
-    int at = ofFirst.keyAt(window.match(first));
-    int length = ofFirst.keyLength(window.match(first));
     boolean isSame = true;
     for (int i = 0; i < count; i++) {
-      if (i % CHUNK == 0) {
-        window.touchEvents(window.order, i, Math.min(count, i + CHUNK));
-      }
       int position = window.order[i];
-      BatchMatches batch = window.batch(position);
-      int match = window.match(position);
-      isSame &= batch.hasKey(match, key, at, length);
-      if (position != first && times.isDue(window.timesNs[position])) {
-        Addends addends = addendsBySlot[RowImage.slot(batch.origin(match))];
-        Objects.requireNonNull(addends).add(batch.bytes(), batch.fieldsAt(match));
+      isSame &= matches.haveOneKey(first, position);
+      if (position != first && times.isDue(matches.timesNs[position])) {
+        Addends addends = addendsBySlot[slot(position)];
+        Objects.requireNonNull(addends).add(matches.bytes, matches.fieldsAt[position]);
       }
     }
     return isSame;
   }
 
   private int slot(int position) {
-    return pass.entrances[window.entrances[position]].slot;
+    return RowImage.slot(matches.origins[position]);
   }
 
   private boolean step(RowImage row, int position) {
-    int entrance = window.entrances[position];
-    BatchMatches batch = window.batch(position);
-    int match = window.match(position);
+    int entrance = matches.entrances[position];
     long refused =
         moves.step(
             row,
             pass.entrances[entrance],
             pass.applying[entrance],
-            batch.bytes(),
-            batch.fieldsAt(match),
-            window.timesNs[position],
-            batch.origin(match),
+            matches.bytes,
+            matches.fieldsAt[position],
+            matches.timesNs[position],
+            matches.origins[position],
             true);
     return refused == 0;
   }

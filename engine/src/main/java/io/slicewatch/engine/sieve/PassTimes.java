@@ -23,13 +23,14 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   static PassTimes of(Pass pass, MatchWindow window, int storedErrorNs) {
     Pass.Extent extent = pass.extent();
     int errorNs =
-        ErrorGrade.errorNs(ErrorGrade.of(Math.max(window.mostEarlyNs, window.mostLateNs)));
+        ErrorGrade.errorNs(
+            ErrorGrade.of(Math.max(window.matches.mostEarlyNs, window.matches.mostLateNs)));
     int usualErrorNs = Math.min(Math.max(errorNs, storedErrorNs), MOST_ERROR_NS);
     long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -usualErrorNs);
     // Going on to the last possible instant would hand over every row that is due in between.
-    boolean stopsShort = window.size >= BUSY_MATCHES && safeNs > extent.cutNs();
+    boolean stopsShort = window.matches.size >= BUSY_MATCHES && safeNs > extent.cutNs();
     long untilNs = stopsShort ? Math.min(safeNs, extent.stopNs()) : extent.stopNs();
-    if (Times.plus(untilNs, window.mostLateNs) > extent.horizonNs()) {
+    if (Times.plus(untilNs, window.matches.mostLateNs) > extent.horizonNs()) {
       untilNs = beforeUnseenRivals(window, extent, untilNs);
     }
     long noticeNs = Long.MAX_VALUE;
@@ -42,7 +43,7 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     }
     long settledNs = Math.min(extent.horizonNs(), noticeNs - 1);
     PassTimes times = new PassTimes(extent.cutNs(), untilNs, errorNs, settledNs);
-    if (extent.afterNs() < 0 || Times.plus(untilNs, window.mostLateNs) >= noticeNs) {
+    if (extent.afterNs() < 0 || Times.plus(untilNs, window.matches.mostLateNs) >= noticeNs) {
       times.markOdd(window, noticeNs, gapStartNs);
     }
     return times;
@@ -50,9 +51,10 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
 
   private static long beforeUnseenRivals(MatchWindow window, Pass.Extent extent, long stopNs) {
     long untilNs = stopNs;
-    long afterNs = Math.max(extent.cutNs(), Times.plus(extent.horizonNs(), -window.mostLateNs));
-    for (int position = 0; position < window.size; position++) {
-      long timeNs = window.timesNs[position];
+    long afterNs =
+        Math.max(extent.cutNs(), Times.plus(extent.horizonNs(), -window.matches.mostLateNs));
+    for (int position = 0; position < window.matches.size; position++) {
+      long timeNs = window.matches.timesNs[position];
       if (timeNs > afterNs && timeNs <= untilNs && window.latestNs(position) > extent.horizonNs()) {
         untilNs = timeNs - 1;
       }
@@ -61,12 +63,24 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   }
 
   private void markOdd(MatchWindow window, long noticeNs, long gapStartNs) {
-    for (int position = 0; position < window.size; position++) {
-      long timeNs = window.timesNs[position];
-      boolean isNear = isDue(timeNs) && timeNs + window.mostLateNs >= noticeNs;
-      window.isOdd[position] |=
-          timeNs < 0 || (isNear && (timeNs >= noticeNs || window.latestNs(position) >= gapStartNs));
+    for (int position = 0; position < window.matches.size; position++) {
+      long timeNs = window.matches.timesNs[position];
+      boolean isNear = isDue(timeNs) && timeNs + window.matches.mostLateNs >= noticeNs;
+      if (timeNs < 0
+          || (isNear && (timeNs >= noticeNs || window.latestNs(position) >= gapStartNs))) {
+        window.markOdd(position);
+      }
     }
+  }
+
+  /** Returns 1 if a time is due, and otherwise 0, with no branch. */
+  int oneIfDue(long timeNs) {
+    return (int) ((isLess(cutNs, timeNs) & ~isLess(untilNs, timeNs)) >>> 63);
+  }
+
+  /** The answer is the top bit. */
+  private static long isLess(long a, long b) {
+    return (a & ~b) | (~(a ^ b) & (a - b));
   }
 
   boolean isDue(long timeNs) {

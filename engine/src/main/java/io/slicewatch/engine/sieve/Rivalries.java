@@ -114,10 +114,10 @@ final class Rivalries {
         suspects |= latestNs[other] > earliestNs ? timed | table.ordered[other * SLOTS + slot] : 0;
       }
       suspects &= members & ~racing;
-      if (suspects != 0 && window.timesNs[position] > times.cutNs()) {
+      if (suspects != 0 && window.matches.timesNs[position] > times.cutNs()) {
         racing |= compareWithEarlier(window, i, table, suspects);
       }
-      if (window.timesNs[position] <= times.untilNs()) {
+      if (window.matches.timesNs[position] <= times.untilNs()) {
         latestNs[slot] = Math.max(latestNs[slot], window.latestNs(position));
         grades[slot] |= grade;
       }
@@ -131,7 +131,7 @@ final class Rivalries {
     int slot = RowImage.slot(origin(window, later));
     long racing = 0;
     for (int i = index - 1;
-        i >= 0 && window.timesNs[window.order[i]] + window.mostLateNs > earliestNs;
+        i >= 0 && window.matches.timesNs[window.order[i]] + window.matches.mostLateNs > earliestNs;
         i--) {
       int earlier = window.order[i];
       int cell = RowImage.slot(origin(window, earlier)) * SLOTS + slot;
@@ -148,13 +148,13 @@ final class Rivalries {
 
   /** Whether one event may have happened outside the span that a row would give the other. */
   private static boolean isUneven(MatchWindow window, int earlier, int later) {
-    return window.earliestNs(later) < window.timesNs[earlier] - errorNs(window, earlier)
-        || window.timesNs[later] + errorNs(window, later) < window.latestNs(earlier);
+    return window.earliestNs(later) < window.matches.timesNs[earlier] - errorNs(window, earlier)
+        || window.matches.timesNs[later] + errorNs(window, later) < window.latestNs(earlier);
   }
 
   private boolean isProved(MatchWindow window, int earlier, int later) {
-    window.addTo(pair, earlier);
-    window.addTo(pair, later);
+    window.matches.addTo(pair, earlier);
+    window.matches.addTo(pair, later);
     boolean isProved = RaceTerms.isProved(sources, pair, 0, 1);
     pair.clear();
     return isProved;
@@ -165,6 +165,6 @@ final class Rivalries {
   }
 
   private static int origin(MatchWindow window, int position) {
-    return window.batch(position).origin(window.match(position));
+    return window.matches.origins[position];
   }
 }

@@ -36,7 +36,8 @@ public final class Sieve implements PassFilter {
   final Engine engine;
   final RingStore rings;
   final HandOvers handOvers;
-  final BatchMatcher matcher;
+  BatchMatcher matcher;
+  LoneKeys loneKeys;
   MatchWindow window;
   UndoLog undoLog;
 
@@ -61,9 +62,14 @@ public final class Sieve implements PassFilter {
     this.engine = engine;
     this.rings = rings;
     this.handOvers = new HandOvers(engine, rings);
-    this.matcher = new BatchMatcher(rings.families(), engine.range(), engine.sources());
-    this.window = new MatchWindow(engine.sources());
-    this.undoLog = new UndoLog();
+    startArrays();
+  }
+
+  private void startArrays() {
+    matcher = new BatchMatcher(rings.families(), engine.range(), engine.sources());
+    window = new MatchWindow(matcher.matches, engine.sources());
+    undoLog = new UndoLog();
+    loneKeys = new LoneKeys(rings, window, undoLog);
   }
 
   public RingStore rings() {
@@ -109,11 +115,10 @@ public final class Sieve implements PassFilter {
     }
     busy.andNot(rules);
     long untilNs = new SievePass(this, pass, passes++).take(rules);
-    smallPasses = 4L * window.size < window.hashes.length ? smallPasses + 1 : 0;
-    window.clear();
+    smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
+    window.matches.clear();
     if (smallPasses == SMALL_PASSES) {
-      window = new MatchWindow(engine.sources());
-      undoLog = new UndoLog();
+      startArrays();
     }
     rings.tidy();
     return untilNs;

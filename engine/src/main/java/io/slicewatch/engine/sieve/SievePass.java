@@ -7,6 +7,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.order.Pass;
+import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingStore;
@@ -30,6 +31,7 @@ final class SievePass {
   private final Engine engine;
   private final RingStore rings;
   private final MatchWindow window;
+  private final PassMatches matches;
   private final Pass pass;
   private final Pass.Extent extent;
   private final int number;
@@ -54,6 +56,7 @@ final class SievePass {
     this.engine = sieve.engine;
     this.rings = sieve.rings;
     this.window = sieve.window;
+    this.matches = window.matches;
     this.pass = pass;
     this.extent = pass.extent();
     this.number = number;
@@ -63,17 +66,19 @@ final class SievePass {
   /** See {@link Sieve#take}. */
   long take(BitSet rules) {
     rules.stream().forEach(this::enrol);
+    PassTerms terms = null;
     if (!sieved.isEmpty()) {
-      pass.forEachBatch(sieve.matcher, window::add);
+      terms = new PassTerms(rings.families(), sieve::terms, extent.stopNs());
+      pass.match(sieve.matcher, terms.applying);
     }
     PassTimes times = PassTimes.of(pass, window, rings.worstErrorNs());
     long untilNs = times.untilNs();
-    int grade = ErrorGrade.of(Math.max(window.mostEarlyNs, window.mostLateNs));
+    int grade = ErrorGrade.of(Math.max(matches.mostEarlyNs, matches.mostLateNs));
     engine.races().noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
     if (untilNs > extent.cutNs()) {
       giveUnsieved(untilNs);
-      if (!sieved.isEmpty()) {
-        takeSieved(times);
+      if (terms != null) {
+        takeSieved(terms, times);
       }
       reached.forEach(this::finish);
       // What the lookahead remembers of why it stopped is true only of the last rules.
@@ -136,12 +141,10 @@ final class SievePass {
     }
   }
 
-  private void takeSieved(PassTimes times) {
-    families.forEach(terms -> handOverDue(terms, times));
-    PassTerms terms = new PassTerms(rings.families(), sieve::terms, times.untilNs());
-    IntList parents = new IntList();
-    rings.moves().setRacers(window.size);
-    window.link(terms.summaries, terms.isParent, parents);
+  private void takeSieved(PassTerms terms, PassTimes times) {
+    families.forEach(family -> handOverDue(family, times));
+    rings.moves().setRacers(matches.size);
+    IntList parents = window.group(terms);
     handOverChildren(parents, terms);
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
@@ -149,13 +152,13 @@ final class SievePass {
     int[] counts = window.countDue(times, terms.entrances.length);
     weighParents(terms, counts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
-    new LoneKeys(sieve, terms, times, steps).takeAll();
+    sieve.loneKeys.takeAll(terms, times, steps);
     new KeyScan(rings, window, steps).run();
     for (int i = 0; i < parents.size(); i++) {
-      int entrance = window.entrances[parents.get(i)];
+      int entrance = matches.entrances[parents.get(i)];
       steps.forwarded.add(parents.get(i), terms.families[entrance], terms.applying[entrance]);
     }
-    if (window.mostLateNs > LateNews.OTHERS_ERROR_NS) {
+    if (matches.mostLateNs > LateNews.OTHERS_ERROR_NS) {
       noteOverhangs(terms, times);
     }
     Map<IntList, BitSet> groups = steps.forwarded.groups(sieved);
@@ -190,10 +193,13 @@ final class SievePass {
       isBehind[id] = terms.families[id].among(behind) != 0;
     }
     BitSet keys = new BitSet();
-    for (int i = 0; i < window.headCount; i++) {
-      int head = window.heads[i];
-      boolean isLater = i >= window.aloneCount || window.timesNs[head] > leastNs;
-      keys.set(head, isBehind[window.entrances[head]] && isLater);
+    for (int position = 0; position < matches.size; position++) {
+      int size = window.groups.sizes[position];
+      int id = matches.entrances[position];
+      boolean isLater = size > 1 || (matches.timesNs[position] > leastNs && size == 1);
+      if (isLater && isBehind[id] && !terms.isParent[id]) {
+        keys.set(position);
+      }
     }
     sieve.undoLog.undo(rings, window, isBehind, keys);
     IntList undone = new IntList();
@@ -233,17 +239,17 @@ final class SievePass {
     Set<Parent> done = new HashSet<>();
     for (int i = 0; i < parents.size(); i++) {
       int position = parents.get(i);
-      int id = window.entrances[position];
+      int id = matches.entrances[position];
       Entrance entrance = terms.entrances[id];
       FamilyTerms family = terms.families[id];
-      family.noteBusyParent(entrance.mask, (int) window.hashes[position]);
+      family.noteBusyParent(entrance.mask, (int) matches.hashes[position]);
       long members = terms.applying[id] & family.active;
-      byte[] key = window.batch(position).keyBytes(window.match(position));
-      int at = window.batch(position).keyAt(window.match(position));
-      int length = window.batch(position).keyLength(window.match(position));
+      byte[] key = matches.bytes;
+      int at = matches.keysAt[position];
+      int length = matches.keyLengths[position];
       if (family.holdsAny(members)
-          && window.timesNs[position] > extent.cutNs()
-          && done.add(new Parent(entrance, window.batch(position).binding(window.match(position))))
+          && matches.timesNs[position] > extent.cutNs()
+          && done.add(new Parent(entrance, matches.binding(position, entrance)))
           && !rings.handOverChildren(
               entrance.family, members, entrance.mask, key, at, length, sieve.rowsPerPass)) {
         sitOut(family, members);
@@ -252,12 +258,12 @@ final class SievePass {
   }
 
   private void weighParents(PassTerms terms, int[] byEntrance) {
-    int[] matches = new int[rings.families().familyCount()];
-    int[] parents = new int[matches.length];
+    int[] steps = new int[rings.families().familyCount()];
+    int[] parents = new int[steps.length];
     for (int id = 0; id < byEntrance.length; id++) {
-      (terms.isParent[id] ? parents : matches)[terms.entrances[id].family.id] += byEntrance[id];
+      (terms.isParent[id] ? parents : steps)[terms.entrances[id].family.id] += byEntrance[id];
     }
-    families.forEach(each -> each.weighParents(matches[each.family.id], parents[each.family.id]));
+    families.forEach(each -> each.weighParents(steps[each.family.id], parents[each.family.id]));
   }
 
   private void sitOut(FamilyTerms terms, long members) {
@@ -274,11 +280,11 @@ final class SievePass {
     long[] fromNs = new long[terms.entrances.length];
     long[] untilNs = new long[fromNs.length];
     Arrays.fill(fromNs, Long.MAX_VALUE);
-    for (int position = 0; position < window.size; position++) {
-      long timeNs = window.timesNs[position];
-      int id = window.entrances[position];
+    for (int position = 0; position < matches.size; position++) {
+      long timeNs = matches.timesNs[position];
+      int id = matches.entrances[position];
       if (!times.isDue(timeNs)
-          || (timeNs >= fromNs[id] && timeNs + window.mostLateNs <= untilNs[id])) {
+          || (timeNs >= fromNs[id] && timeNs + matches.mostLateNs <= untilNs[id])) {
         continue;
       }
       long latestNs = window.latestNs(position);
@@ -318,7 +324,7 @@ final class SievePass {
     window.sort(count);
     EventBlock block = pass.emptyBlock(count);
     for (int i = 0; i < count; i++) {
-      window.addTo(block, window.order[i]);
+      matches.addTo(block, window.order[i]);
     }
   }
 
@@ -329,10 +335,10 @@ final class SievePass {
       int[] byEntrance,
       PassTerms terms,
       Map<IntList, BitSet> groups) {
-    long[] matches = new long[engine.program().rules().size()];
+    long[] byRule = new long[engine.program().rules().size()];
     for (int id = 0; id < byEntrance.length; id++) {
       for (long rest = terms.applying[id]; rest != 0; rest &= rest - 1) {
-        matches[terms.families[id].rule(Long.numberOfTrailingZeros(rest))] += byEntrance[id];
+        byRule[terms.families[id].rule(Long.numberOfTrailingZeros(rest))] += byEntrance[id];
       }
     }
     groups.forEach((heads, some) -> {
@@ -342,19 +348,18 @@ final class SievePass {
         long given = 0;
         for (int i = 0; i < count; i++) {
           int position = window.order[i];
-          boolean applies = (terms.applying[window.entrances[position]] & bit) != 0;
+          boolean applies = (terms.applying[matches.entrances[position]] & bit) != 0;
           given += applies && counts(position, times) ? 1 : 0;
         }
         sieve.forwarded[rule] += given;
-        sieve.taken[rule] += matches[rule] - given;
-        rings.advanced(rule, times.untilNs(), matches[rule] - given);
+        sieve.taken[rule] += byRule[rule] - given;
+        rings.advanced(rule, times.untilNs(), byRule[rule] - given);
       }
     });
   }
 
   private boolean counts(int position, PassTimes times) {
-    return times.isDue(window.timesNs[position])
-        && window.batch(position).counts(window.match(position));
+    return times.isDue(matches.timesNs[position]) && matches.counts(position);
   }
 
   /** Moves to the rings the instances of which the engine keeps nothing else. */
@@ -362,11 +367,10 @@ final class SievePass {
     families.forEach(FamilyTerms::refresh);
     for (int i = 0; i < steps.returning.size(); i++) {
       int head = steps.returning.get(i);
-      FamilyTerms family = terms.families[window.entrances[head]];
+      FamilyTerms family = terms.families[matches.entrances[head]];
       int widest = window.widest(head, terms);
       for (long rest = steps.forwarded.members(head); rest != 0; rest &= rest - 1) {
-        family.takeBack(
-            Long.numberOfTrailingZeros(rest), window.batch(widest), window.match(widest));
+        family.takeBack(Long.numberOfTrailingZeros(rest), matches, widest);
       }
     }
   }

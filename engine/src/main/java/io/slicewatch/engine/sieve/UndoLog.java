@@ -1,8 +1,9 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.order.BatchMatches;
+import io.slicewatch.engine.paths.RowColumns;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.RowGroup;
 import io.slicewatch.engine.rings.WideKeys;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,12 +38,36 @@ final class UndoLog {
     used = offered;
   }
 
-  /** Notes a key that had no row, or one that now ends and so keeps its contents until a tidy. */
-  void addEnded(int head, long place) {
-    if (endedCount == ended.length) {
-      ended = Arrays.copyOf(ended, 2 * endedCount);
+  /** Copies some rows that are about to change in place. */
+  void addCopies(RowGroup group) {
+    RowColumns rows = group.before;
+    int width = 2 + rows.wordCount();
+    if (used + width * rows.count > images.length) {
+      images = Arrays.copyOf(images, 2 * (used + width * rows.count));
     }
-    ended[endedCount++] = place << Integer.SIZE | head;
+    for (int i = 0; i < rows.count; i++) {
+      images[used + i * width] = (long) rows.shape.id << Integer.SIZE | group.positions[i];
+      images[used + i * width + 1] = Integer.toUnsignedLong(group.places[i]);
+    }
+    for (int word = 2; word < width; word++) {
+      long[] column = rows.words[word - 2];
+      for (int i = 0, at = used + word; i < rows.count; i++, at += width) {
+        images[at] = column[i];
+      }
+    }
+    used += width * rows.count;
+  }
+
+  /** Notes keys that had no rows, or ones that now end and so keep their contents until a tidy. */
+  void addEnded(RowGroup group) {
+    int count = group.before.count;
+    if (endedCount + count > ended.length) {
+      ended = Arrays.copyOf(ended, 2 * (endedCount + count));
+    }
+    for (int i = 0; i < count; i++) {
+      ended[endedCount + i] = (long) group.places[i] << Integer.SIZE | group.positions[i];
+    }
+    endedCount += count;
   }
 
   /**
@@ -54,7 +79,7 @@ final class UndoLog {
     for (int at = 0, words; at < used; at += 2 + words) {
       row.shape = rings.families().shape((int) (images[at] >>> Integer.SIZE));
       words = 2 * row.shape.stamps + row.shape.numbers;
-      if (isBehind[window.entrances[(int) images[at]]]) {
+      if (isBehind[window.matches.entrances[(int) images[at]]]) {
         System.arraycopy(images, at + 2, row.words, 0, words);
         put(rings, window, (int) images[at], images[at + 1], row);
         heads.set((int) images[at]);
@@ -65,7 +90,7 @@ final class UndoLog {
       if (!heads.get(head)) {
         continue;
       }
-      row.shape = rings.families().entrance(window.entrances[head]).family.empty;
+      row.shape = rings.families().entrance(window.matches.entrances[head]).family.empty;
       if (ended[i] >>> Integer.SIZE != RingStore.NONE) {
         rings.read(ended[i] >>> Integer.SIZE, row);
       }
@@ -77,14 +102,9 @@ final class UndoLog {
   /** The wide keys are read from where the row was, since no event need have them. */
   private static void put(
       RingStore rings, MatchWindow window, int position, long oldPlace, RowImage row) {
-    BatchMatches batch = window.batch(position);
-    int match = window.match(position);
-    long hash = window.hashes[position];
-    byte[] key = batch.keyBytes(match);
-    int length = batch.keyLength(match);
-    long place = rings.find(hash, row.shape.family, key, batch.keyAt(match), length);
+    long place = window.find(rings, row.shape.family, position);
     WideKeys wide = row.shape.isWide ? rings.readWideKeys(oldPlace, new WideKeys()) : null;
-    rings.put(hash, place, key, batch.keyAt(match), length, row, wide);
+    window.put(rings, position, place, row, wide);
   }
 
   long bytes() {

@@ -66,12 +66,17 @@ class BatchMatcherTest {
     Families families = new Families(program);
     for (PositionRange range : ranges(given, program, events)) {
       BatchMatcher matcher = new BatchMatcher(families, range, sources);
-      BatchMatches matches = batch.matches(matcher);
-      assertThat(batch.matches(matcher)).isSameAs(matches);
+      long[] members = new long[families.entranceCount()];
+      Arrays.fill(members, -1);
+      matcher.start(members);
+      matcher.add(batch, batch.count / 2, batch.count);
+      matcher.add(batch, 0, batch.count / 2);
+      matcher.flush();
+      PassMatches matches = matcher.matches;
       assertThat(found(matches, families))
           .as(given.text)
           .containsExactlyInAnyOrderElementsOf(expected(events, families, range, sources));
-      matchCount += matches.count;
+      matchCount += matches.size;
     }
   }
 
@@ -116,31 +121,37 @@ class BatchMatcherTest {
     return List.of(PositionRange.ALL, PositionRange.ALL.below(cut), PositionRange.ALL.from(cut));
   }
 
-  private static List<List<Object>> found(BatchMatches matches, Families families) {
+  private static List<List<Object>> found(PassMatches matches, Families families) {
     List<List<Object>> all = new ArrayList<>();
-    for (int match = 0; match < matches.count; match++) {
+    for (int match = 0; match < matches.size; match++) {
       Entrance entrance = families.entrance(matches.entrances[match]);
       EventBlock block = new EventBlock(1);
       matches.addTo(block, match);
       List<Integer> parents = new ArrayList<>();
       for (int i = 0; hasParents(entrance) && i < entrance.family.parentMasks().length; i++) {
-        parents.add(matches.parentHash(match, i));
+        parents.add(matches.parentHashes[i][match]);
       }
-      boolean isPlain = matches.flags(match) == 0 && matches.counts(match);
-      assertThat(isPlain || !matches.areAllPlain()).isTrue();
-      assertThat(matches.firstAfter(matches.timesNs[match] - 1)).isLessThanOrEqualTo(match);
-      assertThat(matches.firstAfter(matches.timesNs[match])).isGreaterThan(match);
+      assertThat(matches.flags[match] & ~matches.allFlags).isZero();
+      assertThat(matches.bytes[matches.fieldsAt[match]]).isEqualTo(block.bytes(0)[block.offset(0)]);
+      Binding own = matches.binding(match, entrance);
+      boolean isWide = matches.wideKeyLengths[match] != 0;
+      int wideAt = matches.wideKeysAt[match];
       all.add(
           List.of(
               entrance,
               describe(block, 0),
-              matches.wideBinding(match),
-              matches.wideHash(match),
-              matches.binding(match),
+              isWide
+                  ? new Binding(
+                      entrance.anyRoute().mask(),
+                      Arrays.copyOfRange(
+                          matches.bytes, wideAt, wideAt + matches.wideKeyLengths[match]))
+                  : new Binding(entrance.anyRoute().mask(), own.keys()),
+              isWide ? matches.wideHashes[match] : (int) matches.hashes[match],
+              own,
               (int) matches.hashes[match],
               parents,
-              matches.origin(match),
-              matches.flags(match),
+              matches.origins[match],
+              matches.flags[match] & (EventBlock.LOST | EventBlock.LATE),
               matches.counts(match)));
     }
     return all;
@@ -194,6 +205,7 @@ class BatchMatcherTest {
   private static List<Object> describe(EventBlock block, int event) {
     return List.of(
         block.type(event),
+        block.timeNs(event),
         block.offset(event),
         block.source(event),
         block.sequence(event),

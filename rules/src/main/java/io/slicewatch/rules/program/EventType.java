@@ -223,11 +223,20 @@ public final class EventType {
           cells[firstCell + cell] = (long) (at - offset) << Integer.SIZE | value;
           at += (int) value;
         } else {
-          cells[firstCell + cell] = type == FieldType.BOOL ? value : Varints.unzigzag(value);
+          cells[firstCell + cell] = number(type, value);
         }
       }
     }
     return at - offset;
+  }
+
+  /** Reads an int, a decimal in millionths, or a bool. */
+  static long number(FieldType type, byte[] bytes, int at) {
+    return number(type, varint(bytes, at));
+  }
+
+  private static long number(FieldType type, long varint) {
+    return type == FieldType.BOOL ? varint : Varints.unzigzag(varint);
   }
 
   /** Lengths are too mixed to predict, so this reads a whole word where there is one. */

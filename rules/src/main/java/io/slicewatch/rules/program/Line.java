@@ -152,7 +152,12 @@ public final class Line {
     return isBare;
   }
 
-  /** Whether a step that tries this line first may be large because of a decimal's places. */
+  /** Whether a step that tries this line first may be {@linkplain Frame#isLarge large}. */
+  public boolean hasLimits() {
+    return limit != null;
+  }
+
+  /** Whether that may be because of a decimal's places. */
   public boolean limitsPlaces() {
     return limit != null && limit.limitsPlaces();
   }

@@ -203,16 +203,45 @@ final class Node {
     if (op != Op.COMPARE && op != Op.ARITHMETIC) {
       return operateRarely(frame);
     }
-    Node first = requireNonNull(left);
-    Node second = requireNonNull(right);
-    long a = first.number(frame);
-    long b = second.number(frame);
+    long a = requireNonNull(left).number(frame);
+    long b = requireNonNull(right).number(frame);
+    return op == Op.COMPARE ? accepts(Long.compare(a, b)) : calculate(a, b, frame);
+  }
+
+  /** Does what {@link #number} does, for each event of a frame. The caller must not change it. */
+  long[] numbers(ColumnFrame frame) {
+    return switch (op) {
+      case CONSTANT -> frame.constant(operand);
+      case VARIABLE -> frame.numbers[(int) operand];
+      case NUMBER_FIELD -> frame.field((int) operand / EventType.FIELD_CELLS);
+      case COMPARE, ARITHMETIC -> operateOnEach(frame);
+      default -> frame.oneByOne(this);
+    };
+  }
+
+  private long[] operateOnEach(ColumnFrame frame) {
+    int used = frame.used;
+    long[] a = requireNonNull(left).numbers(frame);
+    long[] b = requireNonNull(right).numbers(frame);
+    frame.used = used;
+    long[] results = frame.newColumn();
     if (op == Op.COMPARE) {
-      return accepts(Long.compare(a, b));
+      for (int i = 0; i < frame.count; i++) {
+        results[i] = accepts(Long.compare(a[i], b[i]));
+      }
+    } else {
+      for (int i = 0; i < frame.count; i++) {
+        results[i] = calculate(a[i], b[i], frame.frame);
+      }
     }
+    return results;
+  }
+
+  private long calculate(long a, long b, Frame frame) {
     return type == FieldType.INT
         ? Arithmetic.ofInts(operator, a, b, frame)
-        : Arithmetic.ofDecimals(operator, a, first.type, b, second.type, frame);
+        : Arithmetic.ofDecimals(
+            operator, a, requireNonNull(left).type, b, requireNonNull(right).type, frame);
   }
 
   private long operateRarely(Frame frame) {

@@ -14,11 +14,14 @@ record ValueLimit(Node value, double size, boolean isAmount, long unit, @Nullabl
   boolean isPassed(Frame frame, long racers) {
     boolean isPassed = false;
     for (ValueLimit limit = this; limit != null; limit = limit.next) {
-      long number = limit.value.number(frame);
-      isPassed |= Math.abs((double) number) * (double) (limit.isAmount ? racers : 1) >= limit.size;
-      isPassed |= limit.unit != 1 && number % limit.unit != 0;
+      isPassed |= limit.isPassedBy(limit.value.number(frame), racers);
     }
     return isPassed;
+  }
+
+  boolean isPassedBy(long number, long racers) {
+    return Math.abs((double) number) * (double) (isAmount ? racers : 1) >= size
+        || (unit != 1 && number % unit != 0);
   }
 
   boolean limitsPlaces() {

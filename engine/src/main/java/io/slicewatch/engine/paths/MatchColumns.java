@@ -1,0 +1,118 @@
+package io.slicewatch.engine.paths;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.rules.program.ColumnFrame;
+import io.slicewatch.wire.BigEndian;
+import java.util.Arrays;
+
+/**
+ * Decoded matches, with an array for each of their parts. A <em>match</em> is an event and an
+ * {@link Entrance} through which its binding overlaps the engine's range. It is named by its
+ * <em>position</em> in the arrays.
+ */
+public class MatchColumns {
+  /** A flag beside {@link EventBlock#LOST} and {@code LATE}: a reader that another range judges. */
+  public static final int ELSEWHERE = 4;
+
+  /** Room for one value of each match of a run, for any brief use. */
+  public final int[] scratch = new int[ColumnFrame.MOST];
+
+  public int size;
+
+  /** Holds every event's fields and every match's keys, and at least 8 bytes more. */
+  public byte[] bytes = new byte[Long.BYTES];
+
+  public int byteCount;
+
+  /** Of the binding, which for a parent's event is partial, xor {@link RuleFamily#salt}. */
+  public long[] hashes = {};
+
+  public long[] timesNs = {};
+
+  /** As {@link Entrance#id}. */
+  public int[] entrances = {};
+
+  /** See {@link RowImage#origin}. */
+  public int[] origins = {};
+
+  public byte[] flags = {};
+  public int[] fieldsAt = {};
+
+  /** The family's keys, packed as a binding has them. */
+  public int[] keysAt = {};
+
+  public int[] keyLengths = {};
+
+  /** The keys that {@linkplain RuleFamily#wide wide} members bind. */
+  public int[] wideKeysAt = {};
+
+  /** It is 0 if the match has no more keys than the family's. */
+  public int[] wideKeyLengths = {};
+
+  /** The engine's hash of those. */
+  public int[] wideHashes = {};
+
+  /**
+   * For each of {@link RuleFamily#parentMasks}, the engine's hash of a whole match's parent. It
+   * means nothing if the family has wide members and the match has no wide keys.
+   */
+  public int[][] parentHashes = {};
+
+  /** Makes room for more matches, each with so many parents. */
+  public void reserve(int more, int parents) {
+    if (size + more > hashes.length) {
+      grow(size + more + size / 2);
+    }
+    while (parentHashes.length < parents) {
+      parentHashes = Arrays.copyOf(parentHashes, parentHashes.length + 1);
+      parentHashes[parentHashes.length - 1] = new int[hashes.length];
+    }
+  }
+
+  protected void grow(int capacity) {
+    hashes = Arrays.copyOf(hashes, capacity);
+    timesNs = Arrays.copyOf(timesNs, capacity);
+    entrances = Arrays.copyOf(entrances, capacity);
+    origins = Arrays.copyOf(origins, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    fieldsAt = Arrays.copyOf(fieldsAt, capacity);
+    keysAt = Arrays.copyOf(keysAt, capacity);
+    keyLengths = Arrays.copyOf(keyLengths, capacity);
+    wideKeysAt = Arrays.copyOf(wideKeysAt, capacity);
+    wideKeyLengths = Arrays.copyOf(wideKeyLengths, capacity);
+    wideHashes = Arrays.copyOf(wideHashes, capacity);
+    Arrays.setAll(parentHashes, parent -> Arrays.copyOf(parentHashes[parent], capacity));
+  }
+
+  /** Appends to {@link #bytes}, which may then be another array, and returns the offset. */
+  public final int addBytes(byte[] from, int at, int length) {
+    int needed = Math.addExact(byteCount + Long.BYTES, length);
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(needed, needed + byteCount / 2));
+    }
+    System.arraycopy(from, at, bytes, byteCount, length);
+    byteCount += length;
+    return byteCount - length;
+  }
+
+  /** Whether two matches have the same keys of their family. */
+  public final boolean haveOneKey(int position, int other) {
+    int at = keysAt[position];
+    int otherAt = keysAt[other];
+    int length = keyLengths[position];
+    int last = length - Long.BYTES;
+    if (keyLengths[other] != length) {
+      return false;
+    } else if (last < 0) {
+      return difference(at, otherAt) >>> (-last * Byte.SIZE) == 0;
+    } else if (length > 3 * Long.BYTES) {
+      return Arrays.equals(bytes, at, at + length, bytes, otherAt, otherAt + length);
+    }
+    long ends = difference(at, otherAt) | difference(at + last, otherAt + last);
+    return (ends | difference(at + last / 2, otherAt + last / 2)) == 0;
+  }
+
+  private long difference(int at, int otherAt) {
+    return BigEndian.getLong(bytes, at) ^ BigEndian.getLong(bytes, otherAt);
+  }
+}
