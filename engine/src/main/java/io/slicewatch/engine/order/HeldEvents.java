@@ -38,7 +38,7 @@ final class HeldEvents {
   }
 
   private static long cost(Batch batch) {
-    return batch.bytes.length + BATCH_OVERHEAD_BYTES;
+    return (long) batch.bytes.length + BATCH_OVERHEAD_BYTES;
   }
 
   /** The events of some types, or with null of all. It is good until events come or go. */
