@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.ByteWriter;
@@ -53,6 +57,15 @@ final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--rule", paramLabel = "NAME", description = "Print only this rule's verdicts.")
   @Nullable String rule;
 
+  @Option(names = "--team", paramLabel = "TEAM", description = "Print only the verdicts of this team's rules.")
+  @Nullable String team;
+
+  @Option(names = "--since", paramLabel = "TIME", converter = Units.Moment.class, description = "Print only verdicts of this time or later: RFC 3339, or an age such as 2h.")
+  @Nullable Instant since;
+
+  @Option(names = "--until", paramLabel = "TIME", converter = Units.Moment.class, description = "Print only verdicts of this time or earlier.")
+  @Nullable Instant until;
+
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), WRITE_BYTES);
 
@@ -67,7 +80,12 @@ final class AlertsCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--from takes a cursor, which is a whole number, or 'end'");
     }
     long cursor = from.equals("end") ? ClusterClient.END : Long.parseLong(from);
-    VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, rule, !follow || showCursor);
+    Map<String, String> filter = new TreeMap<>();
+    Optional.ofNullable(rule).ifPresent(name -> filter.put("rule", name));
+    Optional.ofNullable(team).ifPresent(name -> filter.put("team", name));
+    Optional.ofNullable(since).ifPresent(time -> filter.put("since", time.toString()));
+    Optional.ofNullable(until).ifPresent(time -> filter.put("until", time.toString()));
+    VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, filter, !follow || showCursor);
     if (follow) {
       feed.follow(this::print);
     } else {

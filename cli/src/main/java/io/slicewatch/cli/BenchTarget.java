@@ -26,7 +26,7 @@ final class BenchTarget implements Target {
     this.destination = Destination.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, destination);
     this.control = new ClusterClient(endpoints, credentials);
-    this.following = new VerdictPages(new ClusterClient(endpoints, credentials), null, false);
+    this.following = new VerdictPages(new ClusterClient(endpoints, credentials), Map.of(), false);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
@@ -239,13 +240,13 @@ final class ClusterClient {
 
   /** The verdicts from a cursor on. With none stored yet, waits up to {@code waitMs} for one. */
   VerdictPage verdicts(long from, int waitMs) {
-    return verdicts(from, waitMs, null, null);
+    return verdicts(from, waitMs, Map.of(), null);
   }
 
-  /** The same, for one rule if it is given. With {@code ahead}, other alerts may pass a storm. */
-  VerdictPage verdicts(long from, int waitMs, @Nullable String rule, @Nullable Long ahead) {
+  /** The same, with parameters that filter. With {@code ahead}, other alerts may pass a storm. */
+  VerdictPage verdicts(long from, int waitMs, Map<String, String> filter, @Nullable Long ahead) {
     String path = VERDICTS + "?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
-    path += rule == null ? "" : "&rule=" + URLEncoder.encode(rule, UTF_8);
+    path += filter.entrySet().stream().map(each -> "&" + each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8)).collect(Collectors.joining());
     path += ahead == null ? "" : "&ahead=" + ahead;
     Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
     String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");
@@ -453,7 +454,7 @@ final class ClusterClient {
     if (login != null) {
       return () -> {};
     }
-    return path.equals(DestinationsCommand.ADD) || path.equals(BackupCommands.PATH)
+    return path.startsWith(DestinationsCommand.ADD) || path.equals(BackupCommands.PATH)
         ? nodesUser.admitForSecrets(address)
         : nodesUser.admit(address);
   }

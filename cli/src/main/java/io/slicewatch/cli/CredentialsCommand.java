@@ -55,7 +55,7 @@ final class CredentialsCommand {
     }
     List<String> files =
         Stream.concat(
-                Stream.of(NODE_FILE), Stream.of(Role.values()).map(CredentialsCommand::fileOf))
+                Stream.of(NODE_FILE), Role.ofNewCluster().stream().map(CredentialsCommand::fileOf))
             .toList();
     files.forEach(file -> refuseToReplace(folder.resolve(file)));
     ClusterKey key = ClusterKey.generate(names);
@@ -64,7 +64,7 @@ final class CredentialsCommand {
     TextTable made = new TextTable();
     made.add(
         writeSecret(folder.resolve(NODE_FILE), key.nodeFile()), "for every node, and nobody else");
-    for (Role role : Role.values()) {
+    for (Role role : Role.ofNewCluster()) {
       Token token = ClusterKey.newToken(role);
       made.add(writeSecret(folder.resolve(fileOf(role)), key.clientFile(token)), describe(token));
     }
@@ -76,23 +76,24 @@ final class CredentialsCommand {
 
   @Command(name = "issue", description = "Create one more token, so that it can be revoked alone.")
   void issue(
-      @Parameters(paramLabel = "ROLE", description = "emit, read or admin.") Role role,
+      @Parameters(paramLabel = "ROLE", description = "emit, read, team or admin.") Role role,
       @Parameters(paramLabel = "FILE", description = "The file to write it to.") Path file,
       @Option(
               names = "--key",
               paramLabel = "FILE",
               required = true,
               description = "The cluster's node.credentials.")
-          Path keyFile)
+          Path keyFile,
+      @Option(names = "--team", paramLabel = "TEAM", defaultValue = "", description = "For a team token: the team whose rules, mutes and destinations it may change.") String team,
+      @Option(names = "--name", paramLabel = "NAME", defaultValue = "", description = "Who holds it, as 'rules history' is to show.") String name,
+      @Option(names = "--types", paramLabel = "TYPE,...", description = "For an emit token: the only event types that it may send. Default: any.") @Nullable String types)
       throws IOException {
     refuseToReplace(file);
-    ClusterKey key;
-    try {
+    ClusterKey key; Token token; try { token = ClusterKey.newToken(role, team, name, types == null ? List.of() : List.of(types.split(",", -1)));
       key = ClusterKey.read(keyFile);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(String.valueOf(e.getMessage()));
     }
-    Token token = ClusterKey.newToken(role);
     Terminal.println(writeSecret(file, key.clientFile(token)) + "  " + describe(token));
   }
 

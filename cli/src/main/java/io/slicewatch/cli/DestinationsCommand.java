@@ -28,9 +28,9 @@ final class DestinationsCommand {
 
   @Command(name = "list", description = "Show each destination, and why it fails if it does.")
   void list(
-      @Mixin ClusterOption cluster,
+      @Mixin ClusterOption cluster, @Mixin TeamOption team,
       @Option(names = "--json", description = "Print JSON.") boolean json) {
-    JsonNode answer = cluster.client().call("GET", "/v1/destinations", null);
+    JsonNode answer = cluster.client().call("GET", team.on("/v1/destinations"), null);
     TextTable table =
         new TextTable().add("NAME", "KIND", "TOPIC", "HOSTS", "OWNERS", "SEVERITIES", "STATE");
     for (JsonNode row : answer.path("destinations")) {
@@ -49,9 +49,9 @@ final class DestinationsCommand {
 
   @Command(name = "remove", description = "Stop notifying a destination.")
   void remove(
-      @Mixin ClusterOption cluster,
+      @Mixin ClusterOption cluster, @Mixin TeamOption team,
       @Parameters(paramLabel = "NAME", description = "The destination.") String name) {
-    cluster.client().order("/v1/destinations/remove", Map.of("name", name));
+    cluster.client().order(team.on("/v1/destinations/remove"), Map.of("name", name));
   }
 
   private static String joined(JsonNode texts) {
@@ -122,6 +122,7 @@ final class DestinationsCommand {
     @Nullable Path authorizationFile;
 
     @Mixin ClusterOption cluster;
+    @Mixin TeamOption team;
 
     @Override
     public Integer call() throws IOException {
@@ -148,7 +149,7 @@ final class DestinationsCommand {
                 "secret",
                 secretFile == null ? SigningKeys.newSecret() : read(secretFile)));
       }
-      cluster.client().order(ADD, body);
+      cluster.client().order(team.on(ADD), body);
       if (webhook != null && secretFile == null) {
         Terminal.println("Its signing secret, which is shown only now: " + body.get("secret"));
       }

@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleException;
@@ -59,7 +61,9 @@ final class ExportCommand implements Callable<Integer> {
           "cannot export: " + Terminal.safe(String.valueOf(e.getMessage())));
     }
     Terminal.print(test);
-    if (!passes(test, rules)) {
+    String team = TeamNames.teamOf(matches.getFirst().path("rule").asString(""));
+    List<Rule> inScope = rules.rules().stream().filter(rule -> ruleFiles != null || TeamNames.teamOf(rule.name()).equals(team)).toList();
+    if (!passes(test, rules.withRules(inScope))) {
       System.err.println(
           "note: this test does not pass yet. Evidence has only an instance's first and last"
               + " steps, and not always their fields, so add what is missing.");

@@ -9,6 +9,7 @@ import tools.jackson.databind.JsonNode;
 /** What the commands that change a cluster's rules share: their options, and the report. */
 final class RuleChangeOptions {
   @Mixin ClusterOption cluster;
+  @Mixin TeamOption team;
 
   @Option(
       names = "--dry-run",
@@ -22,7 +23,7 @@ final class RuleChangeOptions {
   void make(Map<String, Object> members) {
     Map<String, Object> request = new HashMap<>(members);
     request.put("dry_run", dryRun);
-    JsonNode result = cluster.client().call("PUT", "/v1/rules", request);
+    JsonNode result = cluster.client().call("PUT", team.on("/v1/rules"), request);
     result.path("warnings").forEach(warning -> System.err.println(Terminal.text(warning)));
     if (json) {
       Terminal.println(result.toString());

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import tools.jackson.databind.JsonNode;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -64,10 +65,13 @@ final class RuleFiles {
 
   /** The rules that a cluster has in force. */
   static RuleSet inForce(ClusterOption cluster) {
+    return compile(cluster.client().call("GET", "/v1/rules", null));
+  }
+
+  /** Compiles the files in an answer to {@code GET /v1/rules}. */
+  static RuleSet compile(JsonNode answer) {
     List<RuleFile> files = new ArrayList<>();
-    cluster
-        .client()
-        .call("GET", "/v1/rules", null)
+    answer
         .path("files")
         .forEachEntry((name, text) -> files.add(new RuleFile(name, text.asString())));
     return RuleSet.compile(files);

@@ -14,14 +14,13 @@ final class SuspensionCommands {
   /** Sends the names, and prints the answer. */
   abstract static class OfRules implements Callable<Integer> {
     @Mixin ClusterOption cluster;
+    @Mixin TeamOption team;
 
     @Parameters(paramLabel = "RULE", arity = "1..*", description = "The rules' names.")
     List<String> rules = List.of();
 
     int post(String path) {
-      Terminal.println(
-          Terminal.text(
-              cluster.client().call("POST", path, Map.of("rules", rules)).path("message")));
+cluster.client().order(team.on(path), Map.of("rules", rules));
       return 0;
     }
   }

@@ -45,6 +45,11 @@ final class Terminal {
     print(line + "\n");
   }
 
+  /** Whether standard output is a terminal. */
+  static boolean isInteractive() {
+    return System.console() != null;
+  }
+
   /** Shows control characters as escapes. */
   static String safe(String text) {
     if (text.chars().allMatch(unit -> unit >= ' ' && unit <= '~')) {

@@ -1,5 +1,8 @@
 package io.slicewatch.cli;
 
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -73,6 +76,19 @@ final class Units {
         throw new CommandLine.TypeConversionException("give a unit too, such as " + text + "d");
       }
       return new Time().convert(text);
+    }
+  }
+
+  /** A time in RFC 3339, or an age such as {@code 2h}. */
+  static final class Moment implements CommandLine.ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      Duration age = text.matches("[0-9]+") ? null : durationIn(text);
+      try {
+        return age == null ? OffsetDateTime.parse(text).toInstant() : Instant.now().minus(age);
+      } catch (DateTimeException e) {
+        throw new CommandLine.TypeConversionException("give an age such as 2h, or a time such as 2027-01-04T10:00:00Z");
+      }
     }
   }
 

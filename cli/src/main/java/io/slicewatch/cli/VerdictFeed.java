@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +13,14 @@ final class VerdictFeed {
   private @Nullable String clusterId;
 
   VerdictFeed(ClusterClient client, long cursor, @Nullable String rule) {
-    this(client, cursor, rule, true);
+    this(client, cursor, rule == null ? Map.of() : Map.of("rule", rule), true);
   }
 
   /**
    * Unless it is {@code inOrder}, other alerts pass a storm, and a page's cursor says too little.
    */
-  VerdictFeed(ClusterClient client, long cursor, @Nullable String rule, boolean inOrder) {
-    this.pages = new VerdictPages(client, rule, inOrder);
+  VerdictFeed(ClusterClient client, long cursor, Map<String, String> filter, boolean inOrder) {
+    this.pages = new VerdictPages(client, filter, inOrder);
     this.cursor = cursor;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Map;
 import io.slicewatch.cli.ClusterClient.VerdictPage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** Fetches pages of verdicts. While the reader is behind, the next comes as it reads the last. */
 final class VerdictPages {
   private final ClusterClient client;
-  private final @Nullable String rule;
+  private final Map<String, String> filter;
   private final boolean inOrder;
   private @Nullable CompletableFuture<VerdictPage> coming;
   private long nextCursor;
   private long ahead;
 
   /** Unless they are {@code inOrder}, other alerts pass a storm, and are left out later. */
-  VerdictPages(ClusterClient client, @Nullable String rule, boolean inOrder) {
+  VerdictPages(ClusterClient client, Map<String, String> filter, boolean inOrder) {
     this.client = client;
-    this.rule = rule;
+    this.filter = filter;
     this.inOrder = inOrder;
   }
 
@@ -46,7 +47,7 @@ final class VerdictPages {
   }
 
   private VerdictPage fetch(long cursor, long passed, int waitMs) {
-    return client.verdicts(cursor, waitMs, rule, inOrder ? null : passed);
+    return client.verdicts(cursor, waitMs, filter, inOrder ? null : passed);
   }
 
   private static VerdictPage await(CompletableFuture<VerdictPage> page) {

@@ -141,7 +141,7 @@ class SecuredClusterTest {
     emitter.close(Duration.ZERO);
 
     String visible = printed + admin.status() + Files.readString(folder.resolve("nodes.log"));
-    for (Role role : Role.values()) {
+    for (Role role : Role.ofNewCluster()) {
       String token = Credentials.read(fileOf(role)).token();
       assertThat(visible).doesNotContain(token.substring(token.lastIndexOf('_')));
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(fileOf(role))))

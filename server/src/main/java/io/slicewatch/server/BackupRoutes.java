@@ -1,5 +1,6 @@
 package io.slicewatch.server;
 
+import io.slicewatch.server.api.Mute;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.control.Reply;
@@ -109,14 +110,17 @@ final class BackupRoutes {
       throw HttpFailure.badRequest("the backup's settings are damaged");
     }
     try {
-      return Destination.withCursorsReset(
-          new Settings(
+      Settings settings = new Settings(
               HexFormat.fromHexDigitsToLong(id),
               backup.sourceWaitNs(),
               backup.verdictRetentionNs(),
-              values));
-    } catch (JacksonException damaged) {
-      throw HttpFailure.badRequest("the backup's destinations are damaged");
+              values);
+      Mute.allIn(settings).forEach(mute -> {
+        Call.required(mute.rule(), "a mute's rule");
+        Call.required(mute.key(), "a mute's key");
+      });
+      return Destination.withCursorsReset(settings); } catch (JacksonException damaged) {
+      throw HttpFailure.badRequest("the backup's destinations or mutes are damaged");
     }
   }
 }

@@ -48,7 +48,7 @@ final class Revocations {
    * hears of no revocations, and so serves nobody.
    */
   void catchUp(Route route) {
-    if (route.role() == Role.ADMIN) {
+    if (route.isOrder()) {
       Address agent = Address.agent(cluster.node());
       Message reply =
           ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.FileHistory;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.map.Change;
@@ -52,7 +54,13 @@ final class Changes {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
-    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh());
+    ClusterMap slimmed = FileHistory.trim(slim(map));
+    return withRevision(begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh()), request.revision());
+  }
+
+  /** Says who asked for the change that has just been started. */
+  static ClusterMap withRevision(ClusterMap map, Revision revision) {
+    return map.with(map.changes().getLast().with(revision));
   }
 
   /** Starts a change that adds lanes. */
@@ -112,8 +120,7 @@ final class Changes {
             Change.UNDECIDED,
             Set.of(),
             false,
-            true,
-            true);
+            true, true, null);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

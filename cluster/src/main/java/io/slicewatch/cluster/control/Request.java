@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Message;
@@ -40,7 +42,7 @@ public sealed interface Request extends Message {
    *
    * @param ruleFiles text by file name
    * @param remove the names of files to take out
-   * @param prune takes out every file that is not given
+   * @param prune takes out every file of the author's team that is not given
    * @param fresh declares that new and changed rules have no past
    */
   record ApplyRules(
@@ -49,16 +51,15 @@ public sealed interface Request extends Message {
       boolean prune,
       boolean fresh,
       boolean dryRun,
-      @Nullable Integer ifChange)
-      implements Request {
-    /** A request with no {@code ifChange}, the number that the newest change must have. */
+      @Nullable Integer ifChange, Author author) implements Request {
+    /** An operator's request with no {@code ifChange}, the number that the newest change must have. */
     public ApplyRules(
         Map<String, String> ruleFiles,
         List<String> remove,
         boolean prune,
         boolean fresh,
         boolean dryRun) {
-      this(ruleFiles, remove, prune, fresh, dryRun, null);
+      this(ruleFiles, remove, prune, fresh, dryRun, null, Author.OPERATOR);
     }
 
     /** A request that leaves the other files alone. */
@@ -81,14 +82,18 @@ public sealed interface Request extends Message {
       boolean fresh,
       @Nullable RuleEdit edit,
       List<String> edited,
-      int after)
+      int after, Revision revision)
       implements Request {}
 
   /**
    * Stops some rules, or with {@code resume} starts them again. Answered with {@link Reply.Done}
    * once that is in force.
    */
-  record SuspendRules(List<String> rules, boolean resume) implements Request {}
+  record SuspendRules(List<String> rules, boolean resume, Author author) implements Request {
+    public SuspendRules(List<String> rules, boolean resume) {
+      this(rules, resume, Author.OPERATOR);
+    }
+  }
 
   /**
    * Starts to empty some nodes, which may be dead, or with {@code cancel} stops that. Answered with

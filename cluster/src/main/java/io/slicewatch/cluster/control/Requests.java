@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -160,8 +161,12 @@ final class Requests {
   }
 
   private @Nullable Reply suspend(ClusterMap map, Request.SuspendRules request) {
-    ClusterMap next =
-        Changes.suspend(map, request.rules(), request.resume() ? null : "an operator asked for it");
+    String asker = request.author().team().isEmpty() ? "an operator" : "its team";
+    ClusterMap next = Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
+    if (next.changes().size() > map.changes().size()) {
+      String summary = Revision.summaryOf(request.resume() ? "resumed" : "suspended", request.rules());
+      next = Changes.withRevision(next, new Revision(request.author(), summary, List.of()));
+    }
     draft.set(next);
     String state = request.resume() ? "running: " : "suspended: ";
     return Changes.isPending(next)

@@ -34,6 +34,7 @@ final class Upkeep {
   private final Liveness liveness;
   private final Checkpoints checkpoints;
   private final LoadHistory history;
+  private final QuotaReview quotas = new QuotaReview();
   private final ArrayDeque<String> notes = new ArrayDeque<>();
   private List<Member> tendedFor = List.of();
   private int tendedLogs;
@@ -60,7 +61,7 @@ final class Upkeep {
     if (!map.logs().isEmpty()) {
       history.advance(map);
       map = placeShards(tendLogs(map));
-      map = suspendRunaways(stopRunaways(map));
+      map = enforceQuotas(suspendRunaways(stopRunaways(map)));
       map = knowsLoads() ? addLanes(map) : map;
       map = round % ROUNDS_BETWEEN_TRIMS == 0 ? checkpoints.trim(map) : map;
       map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
@@ -205,6 +206,15 @@ final class Upkeep {
     }
     note("suspend " + String.join(", ", rules) + ", for more work than a rule's share");
     return Changes.suspend(map, rules, "it fell 30 s behind, with more work than a rule's share");
+  }
+
+  private ClusterMap enforceQuotas(ClusterMap map) {
+    QuotaReview.Excess excess = quotas.review(map.settings(), history.useByRule(map));
+    if (excess == null || Changes.isPending(map)) {
+      return map;
+    }
+    note("suspend " + excess.rule() + ": " + excess.reason());
+    return Changes.suspend(map, List.of(excess.rule()), excess.reason());
   }
 
   private ClusterMap removeDrained(ClusterMap before) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
+ * @param revision null if the cluster made this change by itself, or an earlier release stored it
  */
 public record Change(
     int number,
@@ -38,7 +39,8 @@ public record Change(
     Set<String> typesBefore,
     boolean inForce,
     boolean adjusts,
-    boolean placesByOwnKey) {
+    boolean placesByOwnKey,
+    @Nullable Revision revision) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -68,7 +70,7 @@ public record Change(
         typesBefore,
         inForce,
         true,
-        true);
+        true, null);
   }
 
   /** The size of some rule files. */
@@ -77,6 +79,14 @@ public record Change(
   }
 
   public Change withFiles(Map<String, String> files) {
+    return with(files, revision);
+  }
+
+  public Change with(Revision other) {
+    return with(ruleFiles, other);
+  }
+
+  private Change with(Map<String, String> files, @Nullable Revision newRevision) {
     return new Change(
         number,
         files,
@@ -89,7 +99,7 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey, newRevision);
   }
 
   public Change decidedAt(long timeNs) {
@@ -105,7 +115,8 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey,
+        revision);
   }
 
   public Change putInForce(Set<String> types) {
@@ -121,6 +132,7 @@ public record Change(
         types,
         true,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey,
+        revision);
   }
 }

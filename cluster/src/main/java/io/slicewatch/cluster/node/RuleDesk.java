@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.map.Revision;
+import java.util.stream.Stream;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
@@ -161,8 +164,10 @@ public final class RuleDesk implements Actor {
       return;
     }
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
+    TeamBounds bounds = new TeamBounds(map.changes().getLast().ruleFiles(), merge);
     Job started =
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
+    bounds.check(apply.request.author().team(), map.settings(), before, started.rules);
     replaced.checkRoom(programs.latest(map), RuleChange.between(before, started.rules));
     Request change = changeFor(started);
     job = started;
@@ -221,9 +226,11 @@ public final class RuleDesk implements Actor {
       return programs.compile(map, merge.files());
     } catch (RuleException bad) {
       String errors = "the rules do not compile\n" + bad.getMessage();
+      Set<String> teams = Stream.concat(merge.given().stream(), merge.removed().stream()).map(TeamNames::teamOfFile).collect(Collectors.toSet());
       List<String> others =
           merge.files().keySet().stream()
               .filter(name -> !merge.given().contains(name) && errors.contains(name + ":"))
+              .filter(name -> teams.contains(TeamNames.teamOfFile(name)))
               .toList();
       throw new RuleFileMerge.BadRequest(
           others.isEmpty()
@@ -242,13 +249,14 @@ public final class RuleDesk implements Actor {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
       programs.compile(started.base, edit.files());
     }
-    List<String> edited =
-        RuleChange.between(started.before, started.rules).stream()
+    List<RuleChange> changes = RuleChange.between(started.before, started.rules);
+    Revision revision = Revision.between(started.apply.request.author(), last.ruleFiles(), files, changes);
+    List<String> edited = changes.stream()
             .filter(each -> each.kind() != RuleChange.Kind.UNCHANGED)
             .map(RuleChange::rule)
             .toList();
     return new Request.ChangeRules(
-        files, started.apply.request.fresh(), small ? edit : null, edited, last.number());
+        files, started.apply.request.fresh(), small ? edit : null, edited, last.number(), revision);
   }
 
   private void finishDryRun() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * The files that a cluster has once a request has been laid over its present ones. A file is known
- * by its base name. Release 0.1.0 stored paths, so a present name may still have folders in it.
+ * by its team and base name. Release 0.1.0 stored paths, so a present name may still have folders in it.
  *
  * @param given the names under which the request's files are stored
  * @param removed the present files that are gone, and that no given file replaces
@@ -41,23 +42,23 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
     Map<String, String> given = byBaseName(request.ruleFiles());
     Map<String, String> files = new TreeMap<>(present);
     for (String name : request.remove()) {
-      String found = present.containsKey(name) ? name : find(present, RuleFile.baseName(name));
+      String found = present.containsKey(name) ? name : find(present, TeamNames.storedName(name));
       if (found.isEmpty()) {
         throw new BadRequest(
-            "the cluster has no rule file '%s'. It has %s".formatted(name, present.keySet()));
+            "the cluster has no rule file '%s'. It has %s".formatted(name, TeamNames.filesOf(TeamNames.teamOfFile(name), present).keySet()));
       } else if (given.containsKey(name)) {
         throw new BadRequest(name + " is both given and to be removed");
       }
       files.remove(found);
     }
     if (request.prune()) {
-      files.clear();
+      files.keySet().removeIf(name -> TeamNames.teamOfFile(name).equals(request.author().team()));
     }
     given.keySet().forEach(name -> files.remove(find(files, name)));
     files.putAll(given);
     List<String> removed =
         present.keySet().stream()
-            .filter(name -> !files.containsKey(name) && !given.containsKey(RuleFile.baseName(name)))
+            .filter(name -> !files.containsKey(name) && !given.containsKey(TeamNames.storedName(name)))
             .sorted()
             .toList();
     return new RuleFileMerge(files, given.keySet(), removed);
@@ -75,7 +76,7 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
     Map<String, List<String>> displaced = new TreeMap<>();
     Set<String> edited = new HashSet<>();
     for (Rule rule : before.rules()) {
-      String file = RuleFile.baseName(rule.place().file());
+      String file = TeamNames.storedName(rule.place().file());
       String fileAfter = fileByRule.get(rule.name());
       if (file.equals(fileAfter)) {
         edited.add(file);
@@ -98,7 +99,7 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
   private static Map<String, String> byBaseName(Map<String, String> files) {
     Map<String, String> given = new TreeMap<>();
     files.forEach((path, text) -> {
-      String name = RuleFile.baseName(path);
+      String name = TeamNames.storedName(path);
       if (name.isEmpty()) {
         throw new BadRequest("'" + path + "' is not the name of a file");
       } else if (RuleCompiler.isBlank(new RuleFile(name, text))) {
@@ -118,7 +119,7 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
   /** The name of the one file that has a base name, or an empty string. */
   private static String find(Map<String, String> files, String baseName) {
     List<String> found =
-        files.keySet().stream().filter(name -> RuleFile.baseName(name).equals(baseName)).toList();
+        files.keySet().stream().filter(name -> TeamNames.storedName(name).equals(baseName)).toList();
     if (found.size() > 1) {
       throw new BadRequest(
           ("the cluster has several files named %s: %s. Give them different names, and apply all"

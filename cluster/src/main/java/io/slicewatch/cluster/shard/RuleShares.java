@@ -1,5 +1,13 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.stream.Collectors;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.Set;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.TeamNames;
+import java.util.TreeMap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
 import java.util.HashMap;
@@ -30,11 +38,12 @@ final class RuleShares {
   /**
    * A rule at one report.
    *
+   * @param stepsAtPace its steps a second, less those with which it caught up
    * @param spareSteps how many more it may take, while it stays behind, without running away
    * @param lostNs how much further it has fallen behind, in the periods in which it could work
    */
   private record Account(
-      RuleStats stats, long cutNs, double stepsPerSecond, long spareSteps, long lostNs) {}
+      RuleStats stats, long cutNs, double stepsPerSecond, double stepsAtPace, long spareSteps, long lostNs) {}
 
   private Map<Integer, Account> accounts = Map.of();
 
@@ -62,18 +71,34 @@ final class RuleShares {
     long steps = before == null ? 0 : stats.steps() - before.stats.steps();
     long matches = before == null ? 0 : stats.matches() - before.stats.matches();
     double perSecond = (double) Math.max(0, steps + matches) * 1e9 / (double) elapsedNs;
+    long judgedNs = before == null ? 0 : cutNs - before.cutNs;
+    double atPace = perSecond * (double) elapsedNs / (double) Math.max(elapsedNs, judgedNs);
     if (before == null || !isBehind) {
       long spareSteps = SPARE_STEPS + MOST_STEPS_EACH * LongStream.of(stats.byState()).sum();
-      return new Account(stats, cutNs, perSecond, spareSteps, 0);
+      return new Account(stats, cutNs, perSecond, atPace, spareSteps, 0);
     }
     // With no step it waited, as for the verdict log, and that is not its own doing.
     long lostNs = (steps > 0 ? elapsedNs : 0) - (cutNs - before.cutNs);
     return new Account(
         stats,
         cutNs,
-        perSecond,
-        before.spareSteps + MOST_STEPS_EACH * matches - steps,
+        perSecond, atPace, before.spareSteps + MOST_STEPS_EACH * matches - steps,
         Math.max(0, before.lostNs + lostNs));
+  }
+
+  /** What the rules of metered teams used at the last review. */
+  Map<String, ShardLoad.RuleUse> useByRule(Program program, Settings settings) {
+    Set<String> metered = TeamSettings.allIn(settings).stream().filter(TeamSettings::isMetered).map(TeamSettings::name).collect(Collectors.toSet());
+    Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
+    for (Account account : accounts.values()) {
+      RuleVersion rule = program.rule(account.stats.rule());
+      if (rule.untilNs() == Long.MAX_VALUE && metered.contains(TeamNames.teamOf(rule.name()))) {
+        long instances = LongStream.of(account.stats.byState()).sum();
+        uses.merge(rule.name(), new ShardLoad.RuleUse(instances, Math.round(account.stepsAtPace)), ShardLoad.RuleUse::plus);
+      }
+    }
+    uses.values().removeIf(new ShardLoad.RuleUse(0, 0)::equals);
+    return uses;
   }
 
   boolean runsAway(int rule) {

@@ -21,6 +21,7 @@ import java.util.Map;
  *     been removed and is still in a storm
  * @param change the newest that it knows to be in force
  * @param rulesToSuspend see {@link RuleShares}
+ * @param useByRule what each rule uses whose team has a quota of instances or steps
  */
 public record ShardLoad(
     long copy,
@@ -37,8 +38,14 @@ public record ShardLoad(
     List<Integer> drainedRules,
     Map<Integer, Long> runawayStopsNs,
     int change,
-    List<String> rulesToSuspend)
-    implements Message {
+    List<String> rulesToSuspend, Map<String, RuleUse> useByRule) implements Message {
+  /** What a rule uses, in all its versions. */
+  public record RuleUse(long instances, long stepsPerSecond) {
+    public RuleUse plus(RuleUse other) {
+      return new RuleUse(instances + other.instances, stepsPerSecond + other.stepsPerSecond);
+    }
+  }
+
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */
   public record HotKey(String parameter, String key, double eventsPerSecond) {}

@@ -154,6 +154,16 @@ public final class VerdictBatch {
     return decodedModel().verdict();
   }
 
+  /** Returns a batch with only the verdicts from one time up to and including another. */
+  public static byte[] between(byte[] batch, long sinceNs, long untilNs) {
+    BitSet outside = new BitSet();
+    VerdictBatch verdict = new VerdictBatch(batch);
+    for (int i = 0; verdict.next(); i++) {
+      outside.set(i, verdict.timeNs() < sinceNs || verdict.timeNs() > untilNs);
+    }
+    return outside.isEmpty() ? batch : without(batch, outside);
+  }
+
   /** Returns a batch less some of its verdicts, which are given by their numbers. */
   static byte[] without(byte[] batch, BitSet repeats) {
     ByteWriter kept = new ByteWriter(batch.length);

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
@@ -157,7 +158,7 @@ final class Parser {
   }
 
   private void rule(Token start) {
-    Token name = tokens.name("a rule's name");
+    Token name = ruleName();
     List<Token> parameters = new ArrayList<>();
     tokens.expect("per", "name the key that the rule is checked for, as in 'per account'");
     do {
@@ -181,8 +182,22 @@ final class Parser {
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    String text = start.file().text().substring(start.start(), tokens.previous().end());
+    String file = start.file().text();
+    String text = file.substring(start.start(), name.start()) + name.text() + file.substring(name.end(), tokens.previous().end());
     rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
+  }
+
+  /** Reads a rule's name, and gives it with its team, which is the file's unless it is written. */
+  private Token ruleName() {
+    Token first = tokens.peek();
+    String team = TeamNames.teamOfFile(first.file().name());
+    if (first.kind() != Kind.STRING && TeamNames.isTeam(first.text()) && tokens.peek(1).is(".")) {
+      team = tokens.take().text();
+      tokens.take();
+    }
+    Token last = tokens.name("a rule's name");
+    String name = TeamNames.fullName(team, last.text());
+    return new Token(last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
   }
 
   private RuleInfo info(List<Token> shown) {

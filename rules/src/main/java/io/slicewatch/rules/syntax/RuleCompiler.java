@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.Optional;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -67,6 +68,16 @@ public final class RuleCompiler {
   /** Whether a file has nothing but comments and blank space. */
   public static boolean isBlank(RuleFile file) {
     return new Tokens(file, new Errors()).atEnd();
+  }
+
+  /** The names of the events that a file declares, whatever errors it has. */
+  public static List<String> eventsIn(RuleFile file) {
+    return new Parser(file, new Errors()).events.stream().map(event -> event.name().text()).toList();
+  }
+
+  /** The text of a rule, if this file has it. */
+  public static Optional<String> textOfRule(RuleFile file, String name) {
+    return new Parser(file, new Errors()).rules.stream().filter(rule -> rule.name().text().equals(name)).map(RuleDecl::text).findFirst();
   }
 
   private void declare(EventDecl event) {

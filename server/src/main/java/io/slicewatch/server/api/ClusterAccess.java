@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.control.Reply;
@@ -128,7 +129,13 @@ public final class ClusterAccess {
     return map;
   }
 
-  /** The same, once the cluster has logs. */
+  /** A map with all that the controller had decided when this was called. */
+  public ClusterMap newestMap() {
+    control(new Request.CatchUp(), Reply.Done.class);
+    return Objects.requireNonNullElseGet(view().map(), this::map);
+  }
+
+  /** The newest map that this node has, once the cluster has logs. */
   public ClusterMap mapWithLogs() {
     ClusterMap map = map();
     if (map.logs().isEmpty()) {

@@ -91,6 +91,11 @@ final class Readings {
     return change.number();
   }
 
+  /** The names of those of some types that a rule file has ever had. The others are ignored. */
+  List<String> knownAmong(List<EventSchema> schemas) {
+    return schemas.stream().map(EventSchema::name).filter(type -> !program.typesNamed(type).isEmpty()).toList();
+  }
+
   /** What a source declares for a type that it names, or null if no file has ever had it. */
   @Nullable EventSchema schemaOf(String type) {
     return program.typesNamed(type).isEmpty()

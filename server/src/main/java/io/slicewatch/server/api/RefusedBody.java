@@ -59,11 +59,16 @@ final class RefusedBody implements PostLines {
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final ByteArrayOutputStream values = new ByteArrayOutputStream();
+  private final Predicate<String> mayEmit;
   private int size;
 
-  /** Starts with no events. {@code source} is every event's, if it is given. */
-  RefusedBody(Declarations declared, @Nullable String source) {
-    this.declared = declared;
+  /**
+   * Starts with no events.
+   *
+   * @param source every event's, if it is given
+   * @param mayEmit the types that the sender's token allows. It can put no other in doubt
+   */
+  RefusedBody(Declarations declared, @Nullable String source, Predicate<String> mayEmit) { this.declared = declared; this.mayEmit = mayEmit;
     this.source = source;
   }
 
@@ -142,7 +147,7 @@ final class RefusedBody implements PostLines {
       return false;
     }
     for (int i = 0; i < events.size(); i++) {
-      if (events.type(i) != Events.UNDECLARED) {
+      if (events.type(i) != Events.UNDECLARED && mayEmit.test(declared.schemas().get(events.type(i)).name())) {
         int schema = indexOf(declared.schemas().get(events.type(i)));
         int length = events.length(i);
         add(
@@ -204,7 +209,7 @@ final class RefusedBody implements PostLines {
   private void addKeyless(Collection<EventSchema> types, long tagNs) {
     Set<String> names = new HashSet<>();
     for (EventSchema type : types) {
-      if (names.add(type.name())) {
+      if (mayEmit.test(type.name()) && names.add(type.name())) {
         add("", new Post.Line(size++, indexOf(type), Post.ABSENT, tagNs, true, -1, -1, 0));
       }
     }

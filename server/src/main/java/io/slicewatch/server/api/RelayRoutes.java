@@ -61,17 +61,19 @@ final class RelayRoutes {
   private Answer relay(Call call) {
     BodyLimit.RELAYED.check(call.body(), cluster.map());
     RelayBatch batch = batchIn(call.body());
-    return events.byNewestRules((rules, again) -> relay(batch, rules, again));
+    call.requireMayEmit(batch.header().log().types());
+    return events.byNewestRules((rules, again) -> relay(call, batch, rules, again));
   }
 
-  private Answer relay(RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
+  private Answer relay(Call call, RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
       throws EventRoutes.Outdated {
     // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = batch.header().log().oneProducer() != null;
     RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
-    PostDesk.Submit submit =
-        new PostDesk.Submit(
-            read.toPost(),
+    Post post = read.toPost();
+    call.requireMayEmit(rules.knownAmong(post.schemas()));
+    requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types()));
+    PostDesk.Submit submit = new PostDesk.Submit(post,
             false,
             false,
             0,

@@ -1,5 +1,8 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.Change;
@@ -28,7 +31,7 @@ final class RuleRoutes {
       // false violations. Set it when no earlier event matters. See journal/switches.md.
       boolean fresh,
       boolean dryRun,
-      @Nullable Integer ifChange) {}
+      @Nullable Integer ifChange, @Nullable Integer rollbackTo) {}
 
   record Outcome(String rule, String action, boolean pastIsGap) {}
 
@@ -43,7 +46,8 @@ final class RuleRoutes {
 
   record Names(@Nullable List<String> rules) {}
 
-  record Rules(int change, Map<String, String> files) {}
+  /** {@code team} is the one that the request was about, if any. */
+  record Rules(int change, Map<String, String> files, @Nullable String team) {}
 
   private final ClusterAccess cluster;
 
@@ -53,19 +57,37 @@ final class RuleRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.read("/v1/rules", _ -> current()),
-        Route.admin("/v1/rules/suspend", call -> suspend(call, false)),
-        Route.admin("/v1/rules/resume", call -> suspend(call, true)),
-        new Route("PUT", "/v1/rules", Role.ADMIN, 2 * RuleFile.MAX_BYTES, this::apply));
+        Route.read("/v1/rules", this::files),
+        Route.team("/v1/rules/suspend", call -> suspend(call, false)),
+        Route.team("/v1/rules/resume", call -> suspend(call, true)),
+        new Route("PUT", "/v1/rules", Role.TEAM, 2 * RuleFile.MAX_BYTES, this::apply));
   }
 
-  private Answer current() {
-    Change change = cluster.map().inForce();
-    return Answer.json(new Rules(change.number(), new TreeMap<>(change.ruleFiles())));
+  /** The files in force are those of all teams, since one team's use another's events. */
+  private Answer files(Call call) {
+    String team = TeamScope.toRead(call).team();
+    Change inForce = cluster.map().inForce();
+    int number = (int) call.number("change", inForce.number(), Integer.MAX_VALUE);
+    Map<String, String> files = call.parameter("change") == null ? inForce.ruleFiles() : filesAt(team, number);
+    return Answer.json(new Rules(number, new TreeMap<>(files), team.isEmpty() ? null : team));
+  }
+
+  private Map<String, String> filesAt(String team, int number) {
+    ClusterMap map = number <= cluster.map().inForce().number() ? cluster.map() : cluster.newestMap();
+    if (number < 0 || number > map.inForce().number()) {
+      throw HttpFailure.badRequest("there is no change " + number + "; see 'slicewatch rules history'");
+    }
+    Map<String, String> files = FileHistory.filesAt(map, team, number);
+    if (files == null) {
+      throw new HttpFailure(410, "the files of change " + number + " are no longer kept");
+    }
+    return files;
   }
 
   private Answer suspend(Call call, boolean resume) {
-    List<String> names = Call.required(call.json(Names.class).rules(), "rules");
+    TeamScope scope = TeamScope.toChange(call, cluster);
+    List<String> names =
+        Call.required(call.json(Names.class).rules(), "rules").stream().map(name -> scope.own(Call.required(name, "rules"))).toList();
     // A node whose map is behind might not know of a rule that has just been applied.
     cluster.control(new Request.CatchUp(), Reply.Done.class);
     RuleSet rules = RulesInForce.ruleSetOf(cluster.view());
@@ -73,26 +95,40 @@ final class RuleRoutes {
       throw HttpFailure.badRequest("rules must name at least one rule");
     }
     for (String name : names) {
-      if (rules.rule(Call.required(name, "rules")).isEmpty()) {
+      if (rules.rule(name).isEmpty()) {
         throw HttpFailure.badRequest("the cluster has no rule named " + name);
       }
     }
-    return Answer.json(cluster.control(new Request.SuspendRules(names, resume), Reply.Done.class));
+    return Answer.json(cluster.control(new Request.SuspendRules(names, resume, scope.author()), Reply.Done.class));
+  }
+
+  private Request.ApplyRules requestFor(Apply apply, TeamScope scope) {
+    Integer rollbackTo = apply.rollbackTo();
+    if (rollbackTo != null && (apply.files() != null || apply.remove() != null)) {
+      throw HttpFailure.badRequest("rollback_to goes with neither files nor remove");
+    }
+    Map<String, String> given = rollbackTo == null ? Call.required(apply.files(), "files") : filesAt(scope.team(), rollbackTo);
+    Map<String, String> files = new TreeMap<>();
+    given.forEach((path, text) -> {
+      TeamScope.requireTeam(TeamNames.teamOfFile(scope.ownFile(path)), cluster);
+if (files.put(scope.ownFile(path), Call.required(text, path)) != null) {
+        throw HttpFailure.badRequest("two of the files are named " + RuleFile.baseName(path) + ". Rename one");
+      }
+    });
+    List<String> remove =
+        Objects.requireNonNullElse(apply.remove(), List.<String>of()).stream()
+            .map(name -> scope.ownFile(Call.required(name, "remove")))
+            .toList();
+    boolean prune = apply.prune() || rollbackTo != null;
+    return new Request.ApplyRules(files, remove, prune, apply.fresh(), apply.dryRun(), apply.ifChange(), scope.author());
   }
 
   private Answer apply(Call call) {
     Apply apply = call.json(Apply.class);
-    Map<String, String> files = new TreeMap<>(Call.required(apply.files(), "files"));
-    files.forEach((name, text) -> Call.required(text, name));
-    List<String> remove = Objects.requireNonNullElse(apply.remove(), List.of());
-    remove.forEach(name -> Call.required(name, "remove"));
-    Reply.Applied applied =
-        cluster.control(
-            new Request.ApplyRules(
-                files, remove, apply.prune(), apply.fresh(), apply.dryRun(), apply.ifChange()),
-            Reply.Applied.class);
+    TeamScope scope = TeamScope.toChange(call, cluster);
+    Reply.Applied applied = cluster.control(requestFor(apply, scope), Reply.Applied.class);
     List<Outcome> outcomes =
-        applied.rules().stream()
+        applied.rules().stream().filter(rule -> scope.includes(rule.rule()))
             .map(rule -> new Outcome(rule.rule(), Words.of(rule.kind()), rule.pastIsGap()))
             .toList();
     String effective = apply.dryRun() ? null : Words.time(applied.effectiveNs());

@@ -85,7 +85,10 @@ final class VerdictRoutes {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
-    String rule = call.parameter("rule");
+    VerdictFilter filter = VerdictFilter.of(call);
+    String rule = filter.rule();
+    boolean hasCursor = from > 0;
+ from = hasCursor ? from : filter.firstCursor(log);
     long completeFrom = 0;
     boolean hasSkipped = false;
     Page page;
@@ -99,9 +102,10 @@ final class VerdictRoutes {
       if (page.next() < page.end()) {
         page = read(call, from, inOrder ? null : ahead, compact);
       }
-      hasSkipped |= from > 0 && page.completeFrom(rule) > Math.max(from, completeFrom);
+      hasSkipped |= hasCursor && page.completeFrom(rule) > Math.max(from, completeFrom);
       completeFrom = Math.max(completeFrom, page.completeFrom(rule));
       from = Math.max(from, page.next());
+ hasCursor = from > 0;
       ahead = Math.max(ahead, page.ahead());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
 
@@ -109,11 +113,7 @@ final class VerdictRoutes {
       endSeen = page.next();
       endSeenNs = System.nanoTime();
     }
-    CompactPage verdicts =
-        new CompactPage(
-            page.batches().stream()
-                .filter(batch -> rule == null || rule.equals(VerdictBatch.ruleOf(batch)))
-                .toList());
+    CompactPage verdicts = new CompactPage(filter.applyTo(page.batches()));
     Answer answer =
         compact
             ? Answer.ok(CompactPage.MEDIA_TYPE, verdicts.toBytes())

@@ -52,7 +52,7 @@ final class VerdictSearch {
 
   private final VerdictLog log;
   private final Call call;
-  private final @Nullable String rule;
+  private final VerdictFilter filter;
   private final List<String> kinds;
   private final String text;
   private final @Nullable Long laterThanNs;
@@ -68,7 +68,7 @@ final class VerdictSearch {
   VerdictSearch(VerdictLog log, Call call) {
     this.log = log;
     this.call = call;
-    this.rule = call.parameter("rule");
+    this.filter = VerdictFilter.of(call);
     String kind = call.parameter("verdict");
     this.kinds = kind == null ? KINDS : List.of(kind.split(",", -1));
     this.text = lower(Objects.requireNonNullElse(call.parameter("text"), "").strip());
@@ -94,7 +94,8 @@ final class VerdictSearch {
     long end = log.read(Read.peek(Long.MAX_VALUE, 0)).end();
     before = Math.min(before, end);
     after = laterThanNs == null ? after : Math.max(after, log.firstSince(laterThanNs + 1));
-    call.reserve(before > after ? MEMORY_BYTES : 0);
+    after = Math.max(after, filter.firstCursor(log));
+call.reserve(before > after ? MEMORY_BYTES : 0);
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
     long startedAt = before;
     long window = 4;
@@ -157,7 +158,7 @@ final class VerdictSearch {
     ArrayDeque<Match> matches = new ArrayDeque<>();
     VerdictBatch batch = new VerdictBatch(bytes);
     for (int number = 0; number < verdicts && batch.next(); number++) {
-      if ((laterThanNs == null || batch.timeNs() > laterThanNs) && isWanted(batch.model())) {
+      if ((laterThanNs == null || batch.timeNs() > laterThanNs) && filter.takesTime(batch.timeNs()) && isWanted(batch.model())) {
         Verdict verdict = batch.verdict();
         if (text.isEmpty() || hasText(verdict)) {
           matches.add(new Match(number, verdict));
@@ -171,7 +172,7 @@ final class VerdictSearch {
   }
 
   private boolean isWanted(Verdict verdict) {
-    return (rule == null || rule.equals(verdict.rule().name()))
+    return filter.takesRule(verdict.rule().name())
         && (kinds.contains(verdict.isViolation() ? "violation" : "inconclusive")
             || (verdict.suspect() && kinds.contains("suspect"))
             || (verdict.withdraws() != null && kinds.contains("withdrawal")));

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
@@ -170,7 +171,8 @@ final class Alertmanager implements Receiver {
         Alert alert = newAlert(group.rule(), group.id(), sentUpTo);
         alert.labels.putAll(
             Map.of("verdict", "violation", "owner", group.owner(), "severity", group.severity()));
-        alert.labels.put("until", Long.toString(group.until()));
+        alert.labels.put("team", TeamNames.teamOf(group.rule()));
+alert.labels.put("until", Long.toString(group.until()));
         alert.annotations.put("summary", "Withdrawn, or counted in a newer alert");
         ending.add(alert);
       }
@@ -373,6 +375,7 @@ final class Alertmanager implements Receiver {
     alert.labels.put("rule", name.equals(rule.name()) ? "" : rule.name());
     alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
     alert.labels.put("owner", rule.owner());
+    alert.labels.put("team", TeamNames.teamOf(rule.name()));
     alert.labels.put("severity", rule.severity());
     alert.page = "alerts?rule=" + URLEncoder.encode(rule.name(), UTF_8);
     alert.annotations.put("runbook_url", rule.runbook());

@@ -1,5 +1,7 @@
 package io.slicewatch.server.delivery;
 
+import java.util.function.Function;
+import io.slicewatch.server.api.Mute;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
@@ -45,6 +47,7 @@ final class Courier implements Runnable {
   private final Destination destination;
   private final Supplier<Receiver> receivers;
   private final Supplier<TroubleWatch.Look> troubles;
+  private final Function<String, List<Mute>> mutesOfRule;
   private @Nullable DeliveryProgress saved;
   private long settled;
   private long told;
@@ -62,11 +65,11 @@ final class Courier implements Runnable {
       VerdictLog log,
       Destination destination,
       Supplier<Receiver> receivers,
-      Supplier<TroubleWatch.Look> troubles) {
+      Supplier<TroubleWatch.Look> troubles, Function<String, List<Mute>> mutesOfRule) {
     this.log = log;
     this.destination = destination;
     this.receivers = receivers;
-    this.troubles = troubles;
+    this.troubles = troubles; this.mutesOfRule = mutesOfRule;
   }
 
   @Override
@@ -194,6 +197,9 @@ final class Courier implements Runnable {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = destination.subjectOf(model);
+        if (subject != null && subject != Subject.WITHDRAWALS && isMuted(batch)) {
+          continue;
+        }
         any |= subject != null;
         if (subject == Subject.WITHDRAWALS) {
           Verdict withdrawal = batch.verdict();
@@ -209,6 +215,15 @@ final class Courier implements Runnable {
       backlog.lose(new Loss("unreadable", page.from(), page.next(), null, summary));
     }
     return any;
+  }
+
+  private boolean isMuted(VerdictBatch batch) {
+    for (Mute mute : mutesOfRule.apply(batch.model().rule().name())) {
+      if (mute.covers(batch.timeNs(), () -> batch.verdict().binding())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Tries one notification until it is accepted or set aside, and returns how long to rest. */

@@ -1,5 +1,9 @@
 package io.slicewatch.server.delivery;
 
+import java.util.stream.Collectors;
+import io.slicewatch.server.api.Mute;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.server.api.ClusterAccess;
@@ -23,6 +27,8 @@ public final class Couriers {
   private final ClusterAccess cluster;
   private final String console;
   private final Map<Destination, Running> running = new HashMap<>();
+  private volatile Map<String, List<Mute>> mutesByRule = Map.of();
+  private @Nullable Settings followed;
 
   /** Alerts link to the console at this address, which has no path. */
   public Couriers(ClusterAccess cluster, String console) {
@@ -39,6 +45,10 @@ public final class Couriers {
   public synchronized void follow(ClusterMap map) {
     if (map.logs().isEmpty()) {
       return;
+    }
+    if (!map.settings().equals(followed)) {
+      followed = map.settings();
+      mutesByRule = Mute.allIn(followed).stream().collect(Collectors.groupingBy(Mute::rule));
     }
     serve(wanted(map, cluster.node(), this::hasStoodIn), map.settings().clusterId());
     if (map.member(cluster.node()) == null) {
@@ -84,7 +94,7 @@ public final class Couriers {
             log,
             destination,
             () -> Receiver.of(destination, log, clusterId, console),
-            () -> watch.look(cluster));
+            () -> watch.look(cluster), rule -> mutesByRule.getOrDefault(rule, List.of()));
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }
 }

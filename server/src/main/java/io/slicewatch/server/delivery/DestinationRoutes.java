@@ -1,5 +1,10 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.teams.Quota;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.server.api.TeamScope;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.server.api.ClusterAccess;
@@ -47,6 +52,7 @@ public final class DestinationRoutes {
 
   private static final int MAX_DESTINATIONS = 200;
   private static final int MAX_URLS = 8;
+  private static final int MAX_CHARS_FOR_A_TEAM = 8000;
   private static final int MIN_SECRET_LENGTH = 16;
 
   private final ClusterAccess cluster;
@@ -59,14 +65,14 @@ public final class DestinationRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.read("/v1/destinations", _ -> list()),
-        Route.admin("/v1/destinations/add", call -> add(call.json(Add.class))),
-        Route.admin("/v1/destinations/remove", call -> remove(call.json(Remove.class))));
+        Route.read("/v1/destinations", call -> list(TeamScope.toRead(call))),
+        Route.team("/v1/destinations/add", call -> add(call.json(Add.class), TeamScope.toChange(call, cluster))),
+        Route.team("/v1/destinations/remove", call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
   }
 
-  private Answer list() {
+  private Answer list(TeamScope scope) {
     List<Row> rows = new ArrayList<>();
-    for (Destination to : all()) {
+    for (Destination to : all().stream().filter(one -> scope.includes(one.name())).toList()) {
       DeliveryProgress progress = to.progress(log);
       List<String> hosts = to.urls().stream().map(Destination::shown).toList();
       rows.add(
@@ -86,15 +92,15 @@ public final class DestinationRoutes {
   }
 
   /** A destination that is replaced keeps its cursor, so mending a wrong URL loses nothing. */
-  private Answer add(Add add) {
-    String name = Call.required(add.name(), "name");
+  private Answer add(Add add, TeamScope scope) {
+    String name = scope.own(Call.required(add.name(), "name"));
     Destination.Kind kind = Call.required(add.kind(), "kind");
     List<URI> urls =
         Call.required(add.urls(), "urls").stream().map(DestinationRoutes::parse).toList();
     boolean webhook = kind == Destination.Kind.WEBHOOK;
     Optional<Destination> old = find(name);
     require(
-        name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
+        (scope.team().isEmpty() ? name : TeamNames.shortName(name)).matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
         "a name is up to 64 ASCII letters, digits, - and _");
     require(
         !urls.isEmpty() && urls.size() <= (webhook ? 1 : MAX_URLS),
@@ -126,8 +132,11 @@ public final class DestinationRoutes {
             from,
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0));
-    cluster.control(
-        new Request.SetValue(Destination.key(name), Answer.JSON.writeValueAsString(destination)),
+    String stored = Answer.JSON.writeValueAsString(destination);
+    if (!scope.team().isEmpty()) {
+      checkQuota(scope, name, stored);
+    }
+    cluster.control(new Request.SetValue(Destination.key(name), stored),
         Reply.Done.class);
     return Answer.json(
         Map.of(
@@ -135,8 +144,18 @@ public final class DestinationRoutes {
             (old.isPresent() ? "Replaced" : "Added") + " the destination " + name + "."));
   }
 
-  private Answer remove(Remove remove) {
-    String name = Call.required(remove.name(), "name");
+  private void checkQuota(TeamScope scope, String name, String stored) {
+    Settings settings = cluster.newestMap().settings();
+    TeamSettings team = TeamSettings.find(settings, scope.team());
+    long others = Destination.allIn(settings).stream().filter(one -> scope.includes(one.name()) && !one.name().equals(name)).count();
+    if (team != null && !settings.values().containsKey(Destination.key(name))) {
+      require(team.allows(Quota.DESTINATIONS, others + 1), "one more would be over " + team.describe(Quota.DESTINATIONS));
+    }
+    require(stored.length() <= MAX_CHARS_FOR_A_TEAM, "a team's destination may have " + MAX_CHARS_FOR_A_TEAM + " characters of settings");
+  }
+
+  private Answer remove(Remove remove, TeamScope scope) {
+    String name = scope.own(Call.required(remove.name(), "name"));
     require(find(name).isPresent(), "there is no destination named " + name);
     cluster.control(new Request.SetValue(Destination.key(name), null), Reply.Done.class);
     log.put(Destination.key(name), null);

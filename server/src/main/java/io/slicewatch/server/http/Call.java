@@ -1,5 +1,7 @@
 package io.slicewatch.server.http;
 
+import java.util.Collection;
+import io.slicewatch.server.security.Token;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -17,6 +19,7 @@ public final class Call {
   private Arrivals.@Nullable Arrival arrival;
   private @Nullable HttpFailure flaw;
   private boolean hasBody = true;
+  private @Nullable Token token;
 
   Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
     this.query = query;
@@ -33,6 +36,27 @@ public final class Call {
     flaw = refusal;
     hasBody = isBodyRead;
     return this;
+  }
+
+  void setToken(@Nullable Token checked) {
+    token = checked;
+  }
+
+  /** The caller's token, or null on a node without credentials. */
+  public @Nullable Token token() {
+    return token;
+  }
+
+  public boolean mayEmit(String type) {
+    return token == null || token.mayEmit(type);
+  }
+
+  /** Refuses a source of these types, or with null of any type, unless the token allows it. */
+  public void requireMayEmit(@Nullable Collection<String> types) {
+    String objection = token == null ? null : token.objectionTo(types);
+    if (objection != null) {
+      throw new HttpFailure(403, objection);
+    }
   }
 
   /** When a post of events reached the node. */

@@ -234,7 +234,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Arrivals arrivals = service.arrivals();
     Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(incoming) : null;
     if (refusal == null
-        && requireNonNull(route).role() == Role.ADMIN
+        && requireNonNull(route).isOrder()
         && incoming.mayBeAbandoned()) {
       // Its sender may have given the order to another node, and others after it.
       refusal = HttpFailure.unavailable("this node stood still, and the request is too old");

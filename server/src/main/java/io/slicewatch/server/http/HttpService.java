@@ -110,7 +110,7 @@ public final class HttpService {
       if (route.role() != null) {
         catchUp.accept(route);
       }
-      checkToken(call.headers(), route.role());
+      call.setToken(checkToken(call.headers(), route.role()));
       Answer answer = handle(route, call);
       if (route.role() == Role.READ) {
         // A long poll may have outlasted its token.
@@ -147,9 +147,8 @@ public final class HttpService {
     }
   }
 
-  private void checkToken(HttpHeaders headers, @Nullable Role needed) {
-    if (guard == null || needed == null) {
-      return;
+  private @Nullable Token checkToken(HttpHeaders headers, @Nullable Role needed) {
+    if (guard == null || needed == null) { return null;
     }
     String given = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     if (!given.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -160,8 +159,8 @@ public final class HttpService {
       throw new HttpFailure(401, "the token is not this cluster's, or has been revoked");
     }
     if (!token.role().includes(needed)) {
-      throw new HttpFailure(
-          403, "this needs a token for " + needed.word() + ", not one for " + token.role().word());
-    }
+      String wanted = needed == Role.TEAM ? "admin or team" : needed.word();
+      throw new HttpFailure(403, "this needs a token for " + wanted + ", not one for " + token.role().word()); }
+    return token;
   }
 }

@@ -36,6 +36,10 @@ public record Route(
     return new Route(method, path, role, maxBodyBytes, handler, true);
   }
 
+  public boolean isOrder() {
+    return role != null && role.givesOrders();
+  }
+
   public boolean takesEvents() {
     return path.equals(HttpConnection.EVENTS_PATH);
   }
@@ -51,6 +55,11 @@ public record Route(
 
   public static Route read(String path, Handler handler) {
     return new Route("GET", path, Role.READ, 0, handler);
+  }
+
+  /** An order that a team may give for itself, and an operator for anyone. */
+  public static Route team(String path, Handler handler) {
+    return new Route("POST", path, Role.TEAM, SMALL_BODY_BYTES, handler);
   }
 
   public static Route admin(String path, Handler handler) {

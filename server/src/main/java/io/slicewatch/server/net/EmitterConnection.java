@@ -1,5 +1,10 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import io.slicewatch.wire.SourceKind;
+import io.slicewatch.wire.WireException;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Token;
@@ -64,11 +69,34 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
       speaksV2 = Request.opensV2(bytes, offset, length);
     }
     try {
-      if (accepted != null) {
-        accepted.frame(bytes, offset, length);
+      if (accepted != null && !rejectsTypes(bytes, offset, length)) { accepted.frame(bytes, offset, length);
       }
     } catch (RuntimeException | Error e) {
       Fatal.stop("a listener failed on a frame", e);
+    }
+  }
+
+  /**
+   * Answers the hello of a source with types that its token does not allow. The emitter keeps its
+   * events and tries again, as it does with a revoked token.
+   */
+  private boolean rejectsTypes(byte[] bytes, int offset, int length) {
+    try {
+      if (token == null
+          || token.types().isEmpty()
+          || DataFrame.isData(bytes, offset, length)
+          || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
+        return false;
+      }
+      List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
+      String objection = token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+      if (objection != null) {
+        send(new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, objection).encode());
+      }
+      return objection != null;
+    } catch (WireException damaged) {
+      close();
+      return true;
     }
   }
 

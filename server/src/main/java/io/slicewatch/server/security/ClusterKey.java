@@ -1,5 +1,6 @@
 package io.slicewatch.server.security;
 
+import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -146,7 +147,11 @@ public final class ClusterKey {
   }
 
   public static Token newToken(Role role) {
-    return new Token(role, HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+    return newToken(role, TeamNames.NONE, "", List.of());
+  }
+
+  public static Token newToken(Role role, String team, String name, List<String> types) {
+    return new Token(role, HexFormat.of().toHexDigits(new SecureRandom().nextLong()), team, name, types);
   }
 
   public String sign(Token token) {

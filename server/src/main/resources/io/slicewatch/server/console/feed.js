@@ -15,6 +15,11 @@ let isLive = true;
 /** The list that was left for an alert while it stood still, and how far down it was. */
 let left;
 
+const teamOf = (rule) => rule.slice(0, Math.max(0, rule.indexOf('.')));
+
+/** What a field for a date and time holds, taken as UTC, or an empty text. */
+const timeIn = (field) => field.value && new Date(field.valueAsNumber).toISOString();
+
 const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
 const columns = (withdrawn, status) => [
@@ -165,16 +170,31 @@ export function showFeed(page, query, signal) {
     new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'),
     new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'));
   const rules = h('select', { 'aria-label': 'Rule', change: search });
+  const teams = h('select', { 'aria-label': 'Team', change: chooseTeam });
+  const [since, until] = [0, 1].map(() => h('input', { type: 'datetime-local', change: typed }));
+  let inForce = [];
   const live = h('input', { type: 'checkbox', change: () => (isLive = live.checked) });
   live.checked = isLive;
-  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live')), trouble, card('', list));
+  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, teams, rules, kind,
+    h('label', {}, 'Since (UTC)', since), h('label', {}, 'Until', until), h('label', {}, live, 'Live')), trouble, card('', list));
 
-  const offerRules = (inForce, chosen) => offer(rules, 'All rules', inForce, chosen);
+  function offerChoices(team, rule) {
+    offer(teams, 'All teams', inForce.map(teamOf), team);
+    teams.hidden = teams.length < 2;
+    offer(rules, 'All rules', inForce.filter((name) => !team || teamOf(name) === team), rule);
+  }
+
+  function chooseTeam() {
+    rules.value = '';
+    offerChoices(teams.value, '');
+    search();
+  }
 
   /** The filter goes into the address, so that it can be shared and survives going back. */
   function search() {
     if (signal.aborted) return;
-    const given = Object.entries({ rule: rules.value, verdict: kind.value, text: text.value.trim().replace(/^\w+=(?=[^=])/, '') });
+    const given = Object.entries({ team: teams.value, since: timeIn(since), until: timeIn(until),
+      rule: rules.value, verdict: kind.value, text: text.value.trim().replace(/^\w+=(?=[^=])/, '') });
     const filter = Object.fromEntries(given.filter(([, value]) => value));
     history.replaceState(null, '', route('alerts', filter));
     searching.abort();
@@ -192,7 +212,12 @@ export function showFeed(page, query, signal) {
   });
   text.value = query.get('text') ?? '';
   kind.value = query.get('verdict') ?? '';
-  offerRules([], query.get('rule') ?? '');
-  watchStatus((status) => offerRules(status.rules.map((rule) => rule.name), rules.value), signal);
+  since.valueAsNumber = Date.parse(query.get('since'));
+  until.valueAsNumber = Date.parse(query.get('until'));
+  offerChoices(query.get('team') ?? '', query.get('rule') ?? '');
+  watchStatus((status) => {
+    inForce = status.rules.map((rule) => rule.name);
+    offerChoices(teams.value, rules.value);
+  }, signal);
   search();
 }

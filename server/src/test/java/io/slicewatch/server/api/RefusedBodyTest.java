@@ -16,7 +16,7 @@ class RefusedBodyTest {
   void aBodyInAnotherEncodingMayHoldAnyTypeThatIsSpeltBeyondAscii() {
     byte[] body = "{\"event\":\"Geprüft\",\"id\":\"a\"}".getBytes(ISO_8859_1);
 
-    RefusedBody refused = new RefusedBody(new Declarations(RULES), null).read(body);
+    RefusedBody refused = new RefusedBody(new Declarations(RULES), null, _ -> true).read(body);
 
     assertThat(refused.schemas()).map(EventSchema::name).containsExactly("checked");
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.traces.ruletest;
 
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
@@ -55,7 +56,7 @@ public final class AlertExport {
     }
     Rule rule =
         rules
-            .rule(name)
+            .rule(name).or(() -> rules.rule(TeamNames.shortName(name)))
             .orElseThrow(() -> new IllegalArgumentException("there is no rule '" + name + "'"));
     return new AlertExport(rules, rule).write(verdict);
   }
@@ -83,11 +84,10 @@ public final class AlertExport {
     String message = verdict.path("message").asString("");
     return "test %s for %s at \"%s\" {\n%s  %s\n}\n"
         .formatted(
-            RuleText.quote("alert " + verdict.path("id").asString("")),
-            rule.name(),
+            RuleText.quote("alert " + verdict.path("id").asString("")), TeamNames.shortName(rule.name()),
             Instant.EPOCH.plusNanos(startNs),
             steps,
-            ScriptRunner.expect(true, rule.name(), binding, message));
+            ScriptRunner.expect(true, TeamNames.shortName(rule.name()), binding, message));
   }
 
   private long timeNs(JsonNode entry) {

@@ -1,5 +1,6 @@
 package io.slicewatch.traces.ruletest;
 
+import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -172,7 +173,7 @@ public final class ScriptParser {
 
   private Rule rule(Token name) {
     for (Rule rule : rules) {
-      if (rule.name().equals(name.text())) {
+      if (TeamNames.shortName(rule.name()).equals(name.text())) {
         return rule;
       }
     }

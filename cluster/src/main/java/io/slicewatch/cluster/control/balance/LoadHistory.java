@@ -153,6 +153,17 @@ public final class LoadHistory {
     return rules;
   }
 
+  /** What the rules of metered teams use in all ranges, by one copy of each. */
+  public Map<String, ShardLoad.RuleUse> useByRule(ClusterMap map) {
+    Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
+    for (Range range : Range.of(map)) {
+      leading(range.copies().stream().filter(ShardCopy::live))
+          .ifPresent(load -> load.useByRule().forEach((rule, use) -> uses.merge(rule, use, ShardLoad.RuleUse::plus)));
+    }
+    uses.keySet().removeAll(map.changes().getLast().suspended().keySet());
+    return uses;
+  }
+
   /** The earliest of the copies' {@link ShardLoad#runawayStopsNs}, less those that the map has. */
   public Map<Integer, Long> runawayStopsNs(ClusterMap map) {
     Map<Integer, Long> stopsNs = new TreeMap<>();

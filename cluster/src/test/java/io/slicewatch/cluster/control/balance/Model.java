@@ -256,7 +256,7 @@ final class Model {
         List.of(),
         Map.of(),
         0,
-        List.of());
+        List.of(), Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
