@@ -1,9 +1,5 @@
 package io.slicewatch.cli;
 
-import java.time.Instant;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.ByteWriter;
@@ -13,6 +9,10 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,13 +57,24 @@ final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--rule", paramLabel = "NAME", description = "Print only this rule's verdicts.")
   @Nullable String rule;
 
-  @Option(names = "--team", paramLabel = "TEAM", description = "Print only the verdicts of this team's rules.")
+  @Option(
+      names = "--team",
+      paramLabel = "TEAM",
+      description = "Print only the verdicts of this team's rules.")
   @Nullable String team;
 
-  @Option(names = "--since", paramLabel = "TIME", converter = Units.Moment.class, description = "Print only verdicts of this time or later: RFC 3339, or an age such as 2h.")
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = Units.Moment.class,
+      description = "Print only verdicts of this time or later: RFC 3339, or an age such as 2h.")
   @Nullable Instant since;
 
-  @Option(names = "--until", paramLabel = "TIME", converter = Units.Moment.class, description = "Print only verdicts of this time or earlier.")
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = Units.Moment.class,
+      description = "Print only verdicts of this time or earlier.")
   @Nullable Instant until;
 
   private final OutputStream out =

@@ -30,7 +30,10 @@ final class ApplyCommand implements Callable<Integer> {
   // Makes the cluster's files exactly these. It is off because it would remove other teams' rules
   // and their instances. Use it when one repository holds all the rules, or to rename a file. See
   // journal/switches.md.
-  @Option(names = "--prune", description = "Remove the other files, and their rules: the team's, or else those of no team.")
+  @Option(
+      names = "--prune",
+      description =
+          "Remove the other files, and their rules: the team's, or else those of no team.")
   boolean prune;
 
   // Makes a new rule exact at once. It is off because an earlier event that does matter would then

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
@@ -42,6 +41,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
@@ -246,7 +246,10 @@ final class ClusterClient {
   /** The same, with parameters that filter. With {@code ahead}, other alerts may pass a storm. */
   VerdictPage verdicts(long from, int waitMs, Map<String, String> filter, @Nullable Long ahead) {
     String path = VERDICTS + "?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
-    path += filter.entrySet().stream().map(each -> "&" + each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8)).collect(Collectors.joining());
+    path +=
+        filter.entrySet().stream()
+            .map(each -> "&" + each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
+            .collect(Collectors.joining());
     path += ahead == null ? "" : "&ahead=" + ahead;
     Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
     String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");

@@ -84,12 +84,33 @@ final class CredentialsCommand {
               required = true,
               description = "The cluster's node.credentials.")
           Path keyFile,
-      @Option(names = "--team", paramLabel = "TEAM", defaultValue = "", description = "For a team token: the team whose rules, mutes and destinations it may change.") String team,
-      @Option(names = "--name", paramLabel = "NAME", defaultValue = "", description = "Who holds it, as 'rules history' is to show.") String name,
-      @Option(names = "--types", paramLabel = "TYPE,...", description = "For an emit token: the only event types that it may send. Default: any.") @Nullable String types)
+      @Option(
+              names = "--team",
+              paramLabel = "TEAM",
+              defaultValue = "",
+              description =
+                  "For a team token: the team whose rules, mutes and destinations it may change.")
+          String team,
+      @Option(
+              names = "--name",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Who holds it, as 'rules history' is to show.")
+          String name,
+      @Option(
+              names = "--types",
+              paramLabel = "TYPE,...",
+              description =
+                  "For an emit token: the only event types that it may send. Default: any.")
+          @Nullable String types)
       throws IOException {
     refuseToReplace(file);
-    ClusterKey key; Token token; try { token = ClusterKey.newToken(role, team, name, types == null ? List.of() : List.of(types.split(",", -1)));
+    ClusterKey key;
+    Token token;
+    try {
+      token =
+          ClusterKey.newToken(
+              role, team, name, types == null ? List.of() : List.of(types.split(",", -1)));
       key = ClusterKey.read(keyFile);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(String.valueOf(e.getMessage()));

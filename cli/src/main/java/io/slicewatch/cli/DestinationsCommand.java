@@ -28,7 +28,8 @@ final class DestinationsCommand {
 
   @Command(name = "list", description = "Show each destination, and why it fails if it does.")
   void list(
-      @Mixin ClusterOption cluster, @Mixin TeamOption team,
+      @Mixin ClusterOption cluster,
+      @Mixin TeamOption team,
       @Option(names = "--json", description = "Print JSON.") boolean json) {
     JsonNode answer = cluster.client().call("GET", team.on("/v1/destinations"), null);
     TextTable table =
@@ -49,7 +50,8 @@ final class DestinationsCommand {
 
   @Command(name = "remove", description = "Stop notifying a destination.")
   void remove(
-      @Mixin ClusterOption cluster, @Mixin TeamOption team,
+      @Mixin ClusterOption cluster,
+      @Mixin TeamOption team,
       @Parameters(paramLabel = "NAME", description = "The destination.") String name) {
     cluster.client().order(team.on("/v1/destinations/remove"), Map.of("name", name));
   }

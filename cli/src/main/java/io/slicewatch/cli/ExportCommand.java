@@ -1,12 +1,12 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.traces.ruletest.AlertExport;
 import io.slicewatch.traces.ruletest.ScriptParser;
 import io.slicewatch.traces.ruletest.ScriptRunner;
@@ -62,7 +62,10 @@ final class ExportCommand implements Callable<Integer> {
     }
     Terminal.print(test);
     String team = TeamNames.teamOf(matches.getFirst().path("rule").asString(""));
-    List<Rule> inScope = rules.rules().stream().filter(rule -> ruleFiles != null || TeamNames.teamOf(rule.name()).equals(team)).toList();
+    List<Rule> inScope =
+        rules.rules().stream()
+            .filter(rule -> ruleFiles != null || TeamNames.teamOf(rule.name()).equals(team))
+            .toList();
     if (!passes(test, rules.withRules(inScope))) {
       System.err.println(
           "note: this test does not pass yet. Evidence has only an instance's first and last"

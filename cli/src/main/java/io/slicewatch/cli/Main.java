@@ -53,7 +53,8 @@ public final class Main {
           SourcesCommand.class,
           GapsCommand.class,
           DestinationsCommand.class,
-          TeamsCommand.class, RetentionCommand.class,
+          TeamsCommand.class,
+          RetentionCommand.class,
           BackupCommands.Save.class,
           BackupCommands.Restore.class,
           RulesCommand.class);

@@ -7,11 +7,18 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Applies the files of an earlier change again. */
-@Command(name = "rollback", description = {"Make a team's files what they were after an earlier change. With no team, do that for the files of no team.", "This is a new change, like any edit: forgotten instances do not come back."})
+@Command(
+    name = "rollback",
+    description = {
+      "Make a team's files what they were after an earlier change. With no team, do that for the files of no team.",
+      "This is a new change, like any edit: forgotten instances do not come back."
+    })
 final class RollbackCommand implements Runnable {
   @Mixin RuleChangeOptions change;
 
-  @Parameters(paramLabel = "CHANGE", description = "The change to go back to, as 'rules history' numbers it.")
+  @Parameters(
+      paramLabel = "CHANGE",
+      description = "The change to go back to, as 'rules history' numbers it.")
   int number;
 
   // Off for the same reason as in `rules apply`. See journal/switches.md.

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import tools.jackson.databind.JsonNode;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /** Reads and compiles the rule files that a command names. */
 final class RuleFiles {

@@ -1,12 +1,11 @@
 package io.slicewatch.cli;
 
 import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** The commands that list a cluster's rules, and their changes. */
 final class RuleListCommands {
@@ -26,7 +25,9 @@ final class RuleListCommands {
     }
   }
 
-  @Command(name = "list", description = "List the rules in force, and their mutes: a team's, or else all.")
+  @Command(
+      name = "list",
+      description = "List the rules in force, and their mutes: a team's, or else all.")
   static final class InForce extends Listing {
     @Override
     public void run() {
@@ -40,10 +41,20 @@ final class RuleListCommands {
       for (JsonNode rule : answer.path("rules")) {
         String name = Terminal.text(rule.path("name"));
         String bound = rule.path("partial").asBoolean() ? "at least " : "";
-        rules.add(name, Terminal.text(rule.path("file")), bound + Terminal.count(rule.path("instances")), bound + Terminal.count(rule.path("steps_per_second")), stateOf(rule));
+        rules.add(
+            name,
+            Terminal.text(rule.path("file")),
+            bound + Terminal.count(rule.path("instances")),
+            bound + Terminal.count(rule.path("steps_per_second")),
+            stateOf(rule));
         for (JsonNode mute : rule.path("mutes")) {
           hasMutes = true;
-          mutes.add(name, mute.path("key").isEmpty() ? "any" : Terminal.pairs(mute.path("key")), Terminal.text(mute.path("until")), Terminal.text(mute.path("by")), Terminal.text(mute.path("reason")));
+          mutes.add(
+              name,
+              mute.path("key").isEmpty() ? "any" : Terminal.pairs(mute.path("key")),
+              Terminal.text(mute.path("until")),
+              Terminal.text(mute.path("by")),
+              Terminal.text(mute.path("reason")));
         }
       }
       return rules.render("") + (hasMutes ? "\n" + mutes.render("") : "");
@@ -53,11 +64,15 @@ final class RuleListCommands {
       if (rule.has("suspended")) {
         return "suspended: " + Terminal.text(rule.path("suspended"));
       }
-      return (rule.path("shadow").asBoolean() ? "shadow" : "running") + (rule.path("mutes").isEmpty() ? "" : ", with mutes");
+      return (rule.path("shadow").asBoolean() ? "shadow" : "running")
+          + (rule.path("mutes").isEmpty() ? "" : ", with mutes");
     }
   }
 
-  @Command(name = "history", description = "List who changed which rules and when, newest first: a team's changes, or else all.")
+  @Command(
+      name = "history",
+      description =
+          "List who changed which rules and when, newest first: a team's changes, or else all.")
   static final class History extends Listing {
     @Option(names = "--limit", paramLabel = "N", description = "How many changes. Default: 100.")
     int limit = 100;
@@ -70,7 +85,10 @@ final class RuleListCommands {
     private static String toText(JsonNode answer) {
       TextTable table = new TextTable().add("CHANGE", "EFFECTIVE", "BY", "FILES", "RULES");
       for (JsonNode change : answer.path("changes")) {
-        table.add(Stream.of("change", "effective", "by", "files", "summary").map(member -> Terminal.text(change.path(member))).toArray(String[]::new));
+        table.add(
+            Stream.of("change", "effective", "by", "files", "summary")
+                .map(member -> Terminal.text(change.path(member)))
+                .toArray(String[]::new));
       }
       return table.render("");
     }

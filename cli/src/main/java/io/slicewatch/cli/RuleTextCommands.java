@@ -1,30 +1,29 @@
 package io.slicewatch.cli;
 
-import java.util.concurrent.Callable;
+import com.github.difflib.DiffUtils;
+import com.github.difflib.UnifiedDiffUtils;
 import io.slicewatch.cluster.teams.EventOwners;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import com.github.difflib.DiffUtils;
-import com.github.difflib.UnifiedDiffUtils;
-
+import tools.jackson.databind.JsonNode;
 
 /** The commands that print a cluster's rule files, and how they differ. */
 final class RuleTextCommands {
@@ -40,7 +39,9 @@ final class RuleTextCommands {
 
     /** The team's files after a change, or with null all teams' files in force. */
     JsonNode ask(@Nullable Integer change) {
-      return cluster.client().call("GET", team.on("/v1/rules" + (change == null ? "" : "?change=" + change)), null);
+      return cluster
+          .client()
+          .call("GET", team.on("/v1/rules" + (change == null ? "" : "?change=" + change)), null);
     }
 
     static Map<String, String> filesIn(JsonNode answer) {
@@ -57,7 +58,9 @@ final class RuleTextCommands {
     static void print(String text) {
       Terminal.print(
           Terminal.isInteractive()
-              ? BETWEEN_BLANKS.matcher(text).replaceAll(found -> Matcher.quoteReplacement(Terminal.safe(found.group())))
+              ? BETWEEN_BLANKS
+                  .matcher(text)
+                  .replaceAll(found -> Matcher.quoteReplacement(Terminal.safe(found.group())))
               : text);
     }
   }
@@ -70,7 +73,10 @@ final class RuleTextCommands {
     @Option(names = "--change", paramLabel = "N", description = "Print it as this change left it.")
     @Nullable Integer change;
 
-    @Option(names = "--events", description = "Print instead the events that other teams declare, as a file for 'check' and 'rules test'.")
+    @Option(
+        names = "--events",
+        description =
+            "Print instead the events that other teams declare, as a file for 'check' and 'rules test'.")
     boolean events;
 
     @Override
@@ -90,42 +96,63 @@ final class RuleTextCommands {
         return file;
       }
       String rule = TeamNames.fullName(teamIn(answer), wanted);
-      String where = change == null ? "the cluster has" : "at change " + change + ", " + TeamNames.describe(teamIn(answer)) + " had";
+      String where =
+          change == null
+              ? "the cluster has"
+              : "at change " + change + ", " + TeamNames.describe(teamIn(answer)) + " had";
       return files.entrySet().stream()
-          .flatMap(each -> RuleCompiler.textOfRule(new RuleFile(each.getKey(), each.getValue()), rule).stream())
+          .flatMap(each ->
+              RuleCompiler.textOfRule(new RuleFile(each.getKey(), each.getValue()), rule).stream())
           .findFirst()
           .map(text -> text + "\n")
-          .orElseThrow(() -> CommandFailure.badInput(where + " no rule or file named " + Terminal.safe(wanted)));
+          .orElseThrow(() ->
+              CommandFailure.badInput(where + " no rule or file named " + Terminal.safe(wanted)));
     }
 
     private String othersEvents() {
       JsonNode answer = ask(null);
       RuleSet rules = RuleFiles.compile(answer);
       StringBuilder text = new StringBuilder();
-      EventOwners.declaringFiles(filesIn(answer)).forEach((type, file) -> {
-        String owner = TeamNames.teamOfFile(file);
-        if (!owner.equals(teamIn(answer))) {
-          text.append("event %s  # of %s\n".formatted(rules.declaration(type), TeamNames.describe(owner)));
-        }
-      });
+      EventOwners.declaringFiles(filesIn(answer))
+          .forEach((type, file) -> {
+            String owner = TeamNames.teamOfFile(file);
+            if (!owner.equals(teamIn(answer))) {
+              text.append(
+                  "event %s  # of %s\n"
+                      .formatted(rules.declaration(type), TeamNames.describe(owner)));
+            }
+          });
       return text.toString();
     }
   }
 
-  @Command(name = "diff", description = "Print what applying these files would change, or what an earlier change did.")
+  @Command(
+      name = "diff",
+      description = "Print what applying these files would change, or what an earlier change did.")
   static final class Diff extends OfFiles {
-    @Parameters(paramLabel = "FILE", arity = "0..*", description = "Rule files to compare with the cluster's.")
+    @Parameters(
+        paramLabel = "FILE",
+        arity = "0..*",
+        description = "Rule files to compare with the cluster's.")
     List<Path> paths = List.of();
 
-    @Option(names = "--change", paramLabel = "N", description = "Print what this change did to the team's files.")
+    @Option(
+        names = "--change",
+        paramLabel = "N",
+        description = "Print what this change did to the team's files.")
     @Nullable Integer change;
 
-    @Option(names = "--since", paramLabel = "N", description = "Print what has happened to them after this change, which 'rules rollback' would undo.")
+    @Option(
+        names = "--since",
+        paramLabel = "N",
+        description =
+            "Print what has happened to them after this change, which 'rules rollback' would undo.")
     @Nullable Integer since;
 
     @Override
     public Integer call() throws IOException {
-      if (Stream.of(!paths.isEmpty(), change != null, since != null).filter(given -> given).count() != 1) {
+      if (Stream.of(!paths.isEmpty(), change != null, since != null).filter(given -> given).count()
+          != 1) {
         throw CommandFailure.badInput("give files, or --change, or --since");
       }
       JsonNode answer = ask(change);
@@ -139,7 +166,8 @@ final class RuleTextCommands {
         after.put(TeamNames.storedName(TeamNames.fileOf(teamIn(answer), file.name())), file.text());
       }
       if (before.equals(after)) {
-        System.err.println("There is no difference in the files of " + TeamNames.describe(teamIn(answer)) + ".");
+        System.err.println(
+            "There is no difference in the files of " + TeamNames.describe(teamIn(answer)) + ".");
       }
       print(between(before, after));
       return 0;
@@ -152,7 +180,8 @@ final class RuleTextCommands {
       for (String name : names) {
         List<String> old = before.getOrDefault(name, "").lines().toList();
         var patch = DiffUtils.diff(old, after.getOrDefault(name, "").lines().toList());
-        UnifiedDiffUtils.generateUnifiedDiff(name, name, old, patch, CONTEXT_LINES).forEach(line -> text.append(line).append('\n'));
+        UnifiedDiffUtils.generateUnifiedDiff(name, name, old, patch, CONTEXT_LINES)
+            .forEach(line -> text.append(line).append('\n'));
       }
       return text.toString();
     }

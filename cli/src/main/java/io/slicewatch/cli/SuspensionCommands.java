@@ -20,7 +20,7 @@ final class SuspensionCommands {
     List<String> rules = List.of();
 
     int post(String path) {
-cluster.client().order(team.on(path), Map.of("rules", rules));
+      cluster.client().order(team.on(path), Map.of("rules", rules));
       return 0;
     }
   }

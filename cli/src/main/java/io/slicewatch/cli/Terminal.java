@@ -1,8 +1,10 @@
 package io.slicewatch.cli;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedWriter;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStreamWriter;
@@ -47,7 +49,7 @@ final class Terminal {
 
   /** Whether standard output is a terminal. */
   static boolean isInteractive() {
-    return System.console() != null;
+    return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   }
 
   /** Shows control characters as escapes. */

@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -87,7 +87,8 @@ final class Units {
       try {
         return age == null ? OffsetDateTime.parse(text).toInstant() : Instant.now().minus(age);
       } catch (DateTimeException e) {
-        throw new CommandLine.TypeConversionException("give an age such as 2h, or a time such as 2027-01-04T10:00:00Z");
+        throw new CommandLine.TypeConversionException(
+            "give an age such as 2h, or a time such as 2027-01-04T10:00:00Z");
       }
     }
   }

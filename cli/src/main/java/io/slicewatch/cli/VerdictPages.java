@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
-import java.util.Map;
 import io.slicewatch.cli.ClusterClient.VerdictPage;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,10 @@
 package io.slicewatch.rules;
 
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.TreeMap;
+
 /**
  * How a name says whose it is. Team {@code cards} has the file {@code @cards/main.rules}, and rules
  * and destinations such as {@code cards.in_time}. All other names belong to {@link #NONE}.

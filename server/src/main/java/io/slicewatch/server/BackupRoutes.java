@@ -1,6 +1,5 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.api.Mute;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.control.Reply;
@@ -9,6 +8,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
@@ -110,16 +110,19 @@ final class BackupRoutes {
       throw HttpFailure.badRequest("the backup's settings are damaged");
     }
     try {
-      Settings settings = new Settings(
+      Settings settings =
+          new Settings(
               HexFormat.fromHexDigitsToLong(id),
               backup.sourceWaitNs(),
               backup.verdictRetentionNs(),
               values);
-      Mute.allIn(settings).forEach(mute -> {
-        Call.required(mute.rule(), "a mute's rule");
-        Call.required(mute.key(), "a mute's key");
-      });
-      return Destination.withCursorsReset(settings); } catch (JacksonException damaged) {
+      Mute.allIn(settings)
+          .forEach(mute -> {
+            Call.required(mute.rule(), "a mute's rule");
+            Call.required(mute.key(), "a mute's key");
+          });
+      return Destination.withCursorsReset(settings);
+    } catch (JacksonException damaged) {
       throw HttpFailure.badRequest("the backup's destinations or mutes are damaged");
     }
   }

@@ -11,7 +11,6 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.security.Guard;
-import io.slicewatch.server.security.Role;
 import java.time.Duration;
 import java.util.Set;
 

@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.FileHistory;
-import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
+import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,7 +55,9 @@ final class Changes {
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
     ClusterMap slimmed = FileHistory.trim(slim(map));
-    return withRevision(begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh()), request.revision());
+    return withRevision(
+        begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh()),
+        request.revision());
   }
 
   /** Says who asked for the change that has just been started. */
@@ -120,7 +122,9 @@ final class Changes {
             Change.UNDECIDED,
             Set.of(),
             false,
-            true, true, null);
+            true,
+            true,
+            null);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -1,20 +1,22 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.shard.ShardLoad.RuleUse;
+import io.slicewatch.cluster.teams.Quota;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.TeamNames;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.teams.Quota;
-import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
 import java.util.TreeMap;
-import io.slicewatch.cluster.shard.ShardLoad.RuleUse;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a team that stays over its quota of instances or steps, and its rule that uses most. */
 final class QuotaReview {
-  /** A suspension loses alerts, so a burst, or the doubt that follows a fault, must not cause one. */
+  /**
+   * A suspension loses alerts, so a burst, or the doubt that follows a fault, must not cause one.
+   */
   private static final int SECONDS_OF_GRACE = 60;
 
   /** A rule to suspend. */
@@ -29,8 +31,12 @@ final class QuotaReview {
     Map<Account, Map<String, Long>> amounts = new LinkedHashMap<>();
     useByRule.forEach((rule, use) -> {
       String team = TeamNames.teamOf(rule);
-      amounts.computeIfAbsent(new Account(team, Quota.INSTANCES), _ -> new TreeMap<>()).put(rule, use.instances());
-      amounts.computeIfAbsent(new Account(team, Quota.STEPS), _ -> new TreeMap<>()).put(rule, use.stepsPerSecond());
+      amounts
+          .computeIfAbsent(new Account(team, Quota.INSTANCES), _ -> new TreeMap<>())
+          .put(rule, use.instances());
+      amounts
+          .computeIfAbsent(new Account(team, Quota.STEPS), _ -> new TreeMap<>())
+          .put(rule, use.stepsPerSecond());
     });
     Map<Account, Integer> stillOver = new HashMap<>();
     Excess excess = null;
@@ -44,8 +50,15 @@ final class QuotaReview {
       int seconds = secondsOver.getOrDefault(account, 0) + 1;
       stillOver.put(account, seconds);
       if (seconds > SECONDS_OF_GRACE) {
-        String rule = Collections.max(each.getValue().entrySet(), Map.Entry.comparingByValue()).getKey();
-        excess = new Excess(rule, "it had the largest part of " + total + ", and that was over " + team.describe(account.quota));
+        String rule =
+            Collections.max(each.getValue().entrySet(), Map.Entry.comparingByValue()).getKey();
+        excess =
+            new Excess(
+                rule,
+                "it had the largest part of "
+                    + total
+                    + ", and that was over "
+                    + team.describe(account.quota));
       }
     }
     secondsOver = stillOver;

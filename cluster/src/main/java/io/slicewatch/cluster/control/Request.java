@@ -51,8 +51,12 @@ public sealed interface Request extends Message {
       boolean prune,
       boolean fresh,
       boolean dryRun,
-      @Nullable Integer ifChange, Author author) implements Request {
-    /** An operator's request with no {@code ifChange}, the number that the newest change must have. */
+      @Nullable Integer ifChange,
+      Author author)
+      implements Request {
+    /**
+     * An operator's request with no {@code ifChange}, the number that the newest change must have.
+     */
     public ApplyRules(
         Map<String, String> ruleFiles,
         List<String> remove,
@@ -82,7 +86,8 @@ public sealed interface Request extends Message {
       boolean fresh,
       @Nullable RuleEdit edit,
       List<String> edited,
-      int after, Revision revision)
+      int after,
+      Revision revision)
       implements Request {}
 
   /**

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -15,6 +14,7 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.map.Voucher;
@@ -162,9 +162,11 @@ final class Requests {
 
   private @Nullable Reply suspend(ClusterMap map, Request.SuspendRules request) {
     String asker = request.author().team().isEmpty() ? "an operator" : "its team";
-    ClusterMap next = Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
+    ClusterMap next =
+        Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
     if (next.changes().size() > map.changes().size()) {
-      String summary = Revision.summaryOf(request.resume() ? "resumed" : "suspended", request.rules());
+      String summary =
+          Revision.summaryOf(request.resume() ? "resumed" : "suspended", request.rules());
       next = Changes.withRevision(next, new Revision(request.author(), summary, List.of()));
     }
     draft.set(next);

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.map;
 
 import io.slicewatch.rules.TeamNames;
+
 /**
  * Who asked for a change of rules.
  *

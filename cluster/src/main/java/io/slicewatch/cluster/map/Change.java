@@ -70,7 +70,8 @@ public record Change(
         typesBefore,
         inForce,
         true,
-        true, null);
+        true,
+        null);
   }
 
   /** The size of some rule files. */
@@ -99,7 +100,8 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey, newRevision);
+        placesByOwnKey,
+        newRevision);
   }
 
   public Change decidedAt(long timeNs) {

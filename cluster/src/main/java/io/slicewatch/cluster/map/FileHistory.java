@@ -1,11 +1,12 @@
 package io.slicewatch.cluster.map;
 
+import io.slicewatch.rules.TeamNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.slicewatch.rules.TeamNames;
+
 /** The rule files of earlier changes, which are found by undoing the later ones. */
 public final class FileHistory {
   /** Every node holds the map, so all teams together keep no more replaced text than this. */
@@ -43,7 +44,11 @@ public final class FileHistory {
 
   /** Forgets the oldest replaced text of each team that has more than an equal share. */
   public static ClusterMap trim(ClusterMap before) {
-    long teams = before.inForce().ruleFiles().keySet().stream().map(TeamNames::teamOfFile).distinct().count();
+    long teams =
+        before.inForce().ruleFiles().keySet().stream()
+            .map(TeamNames::teamOfFile)
+            .distinct()
+            .count();
     long share = Math.min(MOST_CHARS_A_TEAM, MOST_CHARS / Math.max(1, teams));
     Map<String, Long> charsByTeam = new HashMap<>();
     ClusterMap map = before;
@@ -56,11 +61,15 @@ public final class FileHistory {
       for (Revision.Undo undo : revision.undos()) {
         String middle = undo.middle();
         long chars = middle == null ? MOST_CHARS : middle.length();
-        boolean fits = charsByTeam.merge(TeamNames.teamOfFile(undo.file()), chars, Long::sum) <= share;
+        boolean fits =
+            charsByTeam.merge(TeamNames.teamOfFile(undo.file()), chars, Long::sum) <= share;
         kept.add(fits ? undo : new Revision.Undo(undo.file(), 0, 0, null));
       }
       if (!kept.equals(revision.undos())) {
-        map = map.with(change.with(new Revision(revision.author(), revision.summary(), List.copyOf(kept))));
+        map =
+            map.with(
+                change.with(
+                    new Revision(revision.author(), revision.summary(), List.copyOf(kept))));
       }
     }
     return map;

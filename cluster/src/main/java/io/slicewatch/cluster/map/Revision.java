@@ -1,18 +1,20 @@
 package io.slicewatch.cluster.map;
 
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.rules.RuleChange;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.slicewatch.rules.RuleChange;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What people want to know of a change that somebody asked for. No verdict depends on it.
  *
@@ -47,7 +49,9 @@ public record Revision(Author author, String summary, List<Undo> undos) {
     }
 
     String applyTo(String after) {
-      return after.substring(0, head) + requireNonNull(middle) + after.substring(after.length() - tail);
+      return after.substring(0, head)
+          + requireNonNull(middle)
+          + after.substring(after.length() - tail);
     }
   }
 
@@ -55,18 +59,25 @@ public record Revision(Author author, String summary, List<Undo> undos) {
 
   /** The revision that leads from one set of files to another. */
   public static Revision between(
-      Author author, Map<String, String> before, Map<String, String> after, List<RuleChange> rules) {
+      Author author,
+      Map<String, String> before,
+      Map<String, String> after,
+      List<RuleChange> rules) {
     List<Undo> undos =
         Stream.concat(before.keySet().stream(), after.keySet().stream())
             .distinct()
             .sorted()
             .filter(file -> !Objects.equals(before.get(file), after.get(file)))
-            .map(file -> Undo.between(file, before.getOrDefault(file, ""), after.getOrDefault(file, "")))
+            .map(file ->
+                Undo.between(file, before.getOrDefault(file, ""), after.getOrDefault(file, "")))
             .toList();
     Map<String, List<String>> rulesByVerb = new TreeMap<>();
     for (RuleChange rule : rules) {
       if (rule.kind() != RuleChange.Kind.UNCHANGED) {
-        String verb = rule.kind() == RuleChange.Kind.NEW ? "added" : rule.kind().name().toLowerCase(Locale.ROOT);
+        String verb =
+            rule.kind() == RuleChange.Kind.NEW
+                ? "added"
+                : rule.kind().name().toLowerCase(Locale.ROOT);
         rulesByVerb.computeIfAbsent(verb, _ -> new ArrayList<>()).add(rule.rule());
       }
     }

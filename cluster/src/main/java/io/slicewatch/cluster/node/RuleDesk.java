@@ -1,8 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.map.Revision;
-import java.util.stream.Stream;
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
@@ -11,6 +8,7 @@ import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -20,6 +18,7 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -226,7 +226,10 @@ public final class RuleDesk implements Actor {
       return programs.compile(map, merge.files());
     } catch (RuleException bad) {
       String errors = "the rules do not compile\n" + bad.getMessage();
-      Set<String> teams = Stream.concat(merge.given().stream(), merge.removed().stream()).map(TeamNames::teamOfFile).collect(Collectors.toSet());
+      Set<String> teams =
+          Stream.concat(merge.given().stream(), merge.removed().stream())
+              .map(TeamNames::teamOfFile)
+              .collect(Collectors.toSet());
       List<String> others =
           merge.files().keySet().stream()
               .filter(name -> !merge.given().contains(name) && errors.contains(name + ":"))
@@ -250,8 +253,10 @@ public final class RuleDesk implements Actor {
       programs.compile(started.base, edit.files());
     }
     List<RuleChange> changes = RuleChange.between(started.before, started.rules);
-    Revision revision = Revision.between(started.apply.request.author(), last.ruleFiles(), files, changes);
-    List<String> edited = changes.stream()
+    Revision revision =
+        Revision.between(started.apply.request.author(), last.ruleFiles(), files, changes);
+    List<String> edited =
+        changes.stream()
             .filter(each -> each.kind() != RuleChange.Kind.UNCHANGED)
             .map(RuleChange::rule)
             .toList();

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import java.util.ArrayList;
@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * The files that a cluster has once a request has been laid over its present ones. A file is known
- * by its team and base name. Release 0.1.0 stored paths, so a present name may still have folders in it.
+ * by its team and base name. Release 0.1.0 stored paths, so a present name may still have folders
+ * in it.
  *
  * @param given the names under which the request's files are stored
  * @param removed the present files that are gone, and that no given file replaces
@@ -45,7 +46,8 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
       String found = present.containsKey(name) ? name : find(present, TeamNames.storedName(name));
       if (found.isEmpty()) {
         throw new BadRequest(
-            "the cluster has no rule file '%s'. It has %s".formatted(name, TeamNames.filesOf(TeamNames.teamOfFile(name), present).keySet()));
+            "the cluster has no rule file '%s'. It has %s"
+                .formatted(name, TeamNames.filesOf(TeamNames.teamOfFile(name), present).keySet()));
       } else if (given.containsKey(name)) {
         throw new BadRequest(name + " is both given and to be removed");
       }
@@ -58,7 +60,8 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
     files.putAll(given);
     List<String> removed =
         present.keySet().stream()
-            .filter(name -> !files.containsKey(name) && !given.containsKey(TeamNames.storedName(name)))
+            .filter(
+                name -> !files.containsKey(name) && !given.containsKey(TeamNames.storedName(name)))
             .sorted()
             .toList();
     return new RuleFileMerge(files, given.keySet(), removed);
@@ -119,7 +122,9 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
   /** The name of the one file that has a base name, or an empty string. */
   private static String find(Map<String, String> files, String baseName) {
     List<String> found =
-        files.keySet().stream().filter(name -> TeamNames.storedName(name).equals(baseName)).toList();
+        files.keySet().stream()
+            .filter(name -> TeamNames.storedName(name).equals(baseName))
+            .toList();
     if (found.size() > 1) {
       throw new BadRequest(
           ("the cluster has several files named %s: %s. Give them different names, and apply all"

@@ -1,23 +1,24 @@
 package io.slicewatch.cluster.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.map.Change;
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.node.RuleFileMerge.BadRequest;
 import io.slicewatch.cluster.teams.EventOwners;
+import io.slicewatch.cluster.teams.Quota;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleCompiler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.slicewatch.cluster.teams.Quota;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.RuleChange;
-import io.slicewatch.rules.syntax.RuleCompiler;
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import io.slicewatch.cluster.node.RuleFileMerge.BadRequest;
 
 /** Refuses a change of rules that takes what is another team's, or more than a quota allows. */
 final class TeamBounds {
@@ -40,7 +41,8 @@ final class TeamBounds {
     kept.keySet().removeAll(merge.given());
     fileByType.putAll(EventOwners.declaringFiles(kept));
     for (String file : merge.given()) {
-      for (String type : RuleCompiler.eventsIn(new RuleFile(file, requireNonNull(merge.files().get(file))))) {
+      for (String type :
+          RuleCompiler.eventsIn(new RuleFile(file, requireNonNull(merge.files().get(file))))) {
         String first = fileByType.computeIfAbsent(type, _ -> file);
         if (!ownerOf(type).equals(TeamNames.teamOfFile(file))) {
           throw new BadRequest(
@@ -82,7 +84,11 @@ final class TeamBounds {
       if (!ownerOf(first).equals(ownerOf(event.name()))) {
         throw new BadRequest(
             "the events '%s' of %s and '%s' of %s are spelt alike, so one team must declare both"
-                .formatted(first, TeamNames.describe(ownerOf(first)), event.name(), TeamNames.describe(ownerOf(event.name()))));
+                .formatted(
+                    first,
+                    TeamNames.describe(ownerOf(first)),
+                    event.name(),
+                    TeamNames.describe(ownerOf(event.name()))));
       }
     }
   }
@@ -113,7 +119,9 @@ final class TeamBounds {
   }
 
   private static long rulesOf(String team, RuleSet rules) {
-    return rules.rules().stream().filter(rule -> TeamNames.teamOf(rule.name()).equals(team)).count();
+    return rules.rules().stream()
+        .filter(rule -> TeamNames.teamOf(rule.name()).equals(team))
+        .count();
   }
 
   private static long charsOf(String team, Map<String, String> files) {

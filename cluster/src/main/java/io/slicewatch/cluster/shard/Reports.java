@@ -76,8 +76,11 @@ final class Reports {
         runawayStopsNs(),
         home.change(),
         parts.isWhole()
-            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), (long) elapsedNs) : List.of(),
-        parts.isWhole() ? checker.shares().useByRule(parts.whole().program(), home.map().settings()) : Map.of());
+            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), (long) elapsedNs)
+            : List.of(),
+        parts.isWhole()
+            ? checker.shares().useByRule(parts.whole().program(), home.map().settings())
+            : Map.of());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */

@@ -1,19 +1,19 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.stream.Collectors;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.RuleVersion;
-import java.util.Set;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
-import java.util.TreeMap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,12 @@ final class RuleShares {
    * @param lostNs how much further it has fallen behind, in the periods in which it could work
    */
   private record Account(
-      RuleStats stats, long cutNs, double stepsPerSecond, double stepsAtPace, long spareSteps, long lostNs) {}
+      RuleStats stats,
+      long cutNs,
+      double stepsPerSecond,
+      double stepsAtPace,
+      long spareSteps,
+      long lostNs) {}
 
   private Map<Integer, Account> accounts = Map.of();
 
@@ -82,19 +87,28 @@ final class RuleShares {
     return new Account(
         stats,
         cutNs,
-        perSecond, atPace, before.spareSteps + MOST_STEPS_EACH * matches - steps,
+        perSecond,
+        atPace,
+        before.spareSteps + MOST_STEPS_EACH * matches - steps,
         Math.max(0, before.lostNs + lostNs));
   }
 
   /** What the rules of metered teams used at the last review. */
   Map<String, ShardLoad.RuleUse> useByRule(Program program, Settings settings) {
-    Set<String> metered = TeamSettings.allIn(settings).stream().filter(TeamSettings::isMetered).map(TeamSettings::name).collect(Collectors.toSet());
+    Set<String> metered =
+        TeamSettings.allIn(settings).stream()
+            .filter(TeamSettings::isMetered)
+            .map(TeamSettings::name)
+            .collect(Collectors.toSet());
     Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
     for (Account account : accounts.values()) {
       RuleVersion rule = program.rule(account.stats.rule());
       if (rule.untilNs() == Long.MAX_VALUE && metered.contains(TeamNames.teamOf(rule.name()))) {
         long instances = LongStream.of(account.stats.byState()).sum();
-        uses.merge(rule.name(), new ShardLoad.RuleUse(instances, Math.round(account.stepsAtPace)), ShardLoad.RuleUse::plus);
+        uses.merge(
+            rule.name(),
+            new ShardLoad.RuleUse(instances, Math.round(account.stepsAtPace)),
+            ShardLoad.RuleUse::plus);
       }
     }
     uses.values().removeIf(new ShardLoad.RuleUse(0, 0)::equals);

@@ -38,14 +38,15 @@ public record ShardLoad(
     List<Integer> drainedRules,
     Map<Integer, Long> runawayStopsNs,
     int change,
-    List<String> rulesToSuspend, Map<String, RuleUse> useByRule) implements Message {
+    List<String> rulesToSuspend,
+    Map<String, RuleUse> useByRule)
+    implements Message {
   /** What a rule uses, in all its versions. */
   public record RuleUse(long instances, long stepsPerSecond) {
     public RuleUse plus(RuleUse other) {
       return new RuleUse(instances + other.instances, stepsPerSecond + other.stepsPerSecond);
     }
   }
-
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */
   public record HotKey(String parameter, String key, double eventsPerSecond) {}

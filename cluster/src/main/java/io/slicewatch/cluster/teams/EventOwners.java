@@ -1,9 +1,10 @@
 package io.slicewatch.cluster.teams;
 
-import java.util.Map;
-import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import java.util.Map;
 import java.util.TreeMap;
+
 /** An event type belongs to the team whose files declare it, and any team's rules may use it. */
 public final class EventOwners {
   private EventOwners() {}
@@ -13,7 +14,8 @@ public final class EventOwners {
     Map<String, String> fileByType = new TreeMap<>();
     new TreeMap<>(files)
         .forEach((name, text) ->
-            RuleCompiler.eventsIn(new RuleFile(name, text)).forEach(type -> fileByType.putIfAbsent(type, name)));
+            RuleCompiler.eventsIn(new RuleFile(name, text))
+                .forEach(type -> fileByType.putIfAbsent(type, name)));
     return fileByType;
   }
 }

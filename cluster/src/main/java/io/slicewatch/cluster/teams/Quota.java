@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.teams;
 
 import java.util.Locale;
+
 /** Something of which a team may have only so much. */
 public enum Quota {
   RULES(500),

@@ -1,14 +1,15 @@
 package io.slicewatch.cluster.teams;
 
-import java.util.stream.Collectors;
+import io.slicewatch.cluster.map.Settings;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
-import io.slicewatch.cluster.map.Settings;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A team. Each is one of the settings' values, such as {@code rules=50 steps=200000}.
  *

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;
@@ -183,7 +183,10 @@ final class Parser {
       recover(DECLARATIONS);
     }
     String file = start.file().text();
-    String text = file.substring(start.start(), name.start()) + name.text() + file.substring(name.end(), tokens.previous().end());
+    String text =
+        file.substring(start.start(), name.start())
+            + name.text()
+            + file.substring(name.end(), tokens.previous().end());
     rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
   }
 
@@ -197,7 +200,8 @@ final class Parser {
     }
     Token last = tokens.name("a rule's name");
     String name = TeamNames.fullName(team, last.text());
-    return new Token(last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
+    return new Token(
+        last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
   }
 
   private RuleInfo info(List<Token> shown) {

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.Optional;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -72,12 +72,17 @@ public final class RuleCompiler {
 
   /** The names of the events that a file declares, whatever errors it has. */
   public static List<String> eventsIn(RuleFile file) {
-    return new Parser(file, new Errors()).events.stream().map(event -> event.name().text()).toList();
+    return new Parser(file, new Errors())
+        .events.stream().map(event -> event.name().text()).toList();
   }
 
   /** The text of a rule, if this file has it. */
   public static Optional<String> textOfRule(RuleFile file, String name) {
-    return new Parser(file, new Errors()).rules.stream().filter(rule -> rule.name().text().equals(name)).map(RuleDecl::text).findFirst();
+    return new Parser(file, new Errors())
+        .rules.stream()
+            .filter(rule -> rule.name().text().equals(name))
+            .map(RuleDecl::text)
+            .findFirst();
   }
 
   private void declare(EventDecl event) {

@@ -18,7 +18,10 @@ public final class Api {
     EventRoutes events = new EventRoutes(cluster);
     return Stream.of(
             new StatusRoutes(cluster).routes(),
-            new RuleRoutes(cluster).routes(), new RuleListRoutes(cluster).routes(), new MuteRoutes(cluster).routes(), new TeamRoutes(cluster).routes(),
+            new RuleRoutes(cluster).routes(),
+            new RuleListRoutes(cluster).routes(),
+            new MuteRoutes(cluster).routes(),
+            new TeamRoutes(cluster).routes(),
             events.routes(),
             new RelayRoutes(cluster, events).routes(),
             new VerdictRoutes(cluster).routes(),

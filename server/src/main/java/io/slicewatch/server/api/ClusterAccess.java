@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.control.Reply;
@@ -18,6 +17,7 @@ import io.slicewatch.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;

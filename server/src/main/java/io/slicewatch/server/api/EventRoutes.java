@@ -147,7 +147,10 @@ final class EventRoutes {
   private PostedEvents read(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events = new PostedEvents(call.body(), declared, options);
-    if (options.ownTimes() != null || options.types() != null) { call.requireMayEmit(options.types()); declareTypes(events, options.types(), rules); }
+    if (options.ownTimes() != null || options.types() != null) {
+      call.requireMayEmit(options.types());
+      declareTypes(events, options.types(), rules);
+    }
     call.requireMayEmit(rules.knownAmong(events.schemas()));
     return events;
   }
@@ -173,7 +176,8 @@ final class EventRoutes {
     return rules.outspelt.stream()
         .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
         .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
-        .map(declared -> new RefusedBody(declared, options.source(), call::mayEmit).read(call.body()))
+        .map(declared ->
+            new RefusedBody(declared, options.source(), call::mayEmit).read(call.body()))
         .filter(body -> !body.linesBySource().isEmpty())
         .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
         .toList();

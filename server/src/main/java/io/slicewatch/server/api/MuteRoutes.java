@@ -1,31 +1,38 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Call;
-import java.util.Comparator;
-import java.time.Duration;
-import io.slicewatch.server.http.HttpFailure;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
-import io.slicewatch.server.http.Route;
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.cluster.map.Settings;
-import java.util.stream.Stream;
 import io.slicewatch.rules.TeamNames;
-import static java.util.Objects.requireNonNull;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Starts and ends {@link Mute}s. */
 final class MuteRoutes {
-  record Start(@Nullable String rule, @Nullable Map<String, String> key, @Nullable Long forMs, @Nullable String reason) {}
+  record Start(
+      @Nullable String rule,
+      @Nullable Map<String, String> key,
+      @Nullable Long forMs,
+      @Nullable String reason) {}
 
   record End(@Nullable String rule, @Nullable Map<String, String> key) {}
 
   /** A mute as answers have it. */
-  record Shown(String rule, Map<String, String> key, @Nullable String until, String by, String reason) {}
+  record Shown(
+      String rule, Map<String, String> key, @Nullable String until, String by, String reason) {}
 
   private static final Duration LONGEST = Duration.ofDays(30);
 
@@ -42,13 +49,16 @@ final class MuteRoutes {
   }
 
   List<Route> routes() {
-    return List.of(Route.team("/v1/rules/mute", this::start), Route.team("/v1/rules/unmute", this::end));
+    return List.of(
+        Route.team("/v1/rules/mute", this::start), Route.team("/v1/rules/unmute", this::end));
   }
 
   static Stream<Shown> lasting(Settings settings, long nowNs) {
     return Mute.allIn(settings).stream()
         .filter(mute -> mute.untilNs() > nowNs)
-        .map(mute -> new Shown(mute.rule(), mute.key(), Words.time(mute.untilNs()), mute.by(), mute.reason()));
+        .map(mute ->
+            new Shown(
+                mute.rule(), mute.key(), Words.time(mute.untilNs()), mute.by(), mute.reason()));
   }
 
   private Answer start(Call call) {
@@ -67,13 +77,22 @@ final class MuteRoutes {
     checkKey(rule, key);
     long nowNs = nowNs();
     Optional<Mute> running =
-        all.stream().filter(old -> old.rule().equals(rule) && old.key().equals(key) && old.untilNs() > nowNs).findAny();
+        all.stream()
+            .filter(
+                old -> old.rule().equals(rule) && old.key().equals(key) && old.untilNs() > nowNs)
+            .findAny();
     if (running.isEmpty()) {
       makeRoom(all, TeamNames.teamOf(rule), nowNs);
     }
     long untilNs = nowNs + Duration.ofMillis(forMs).toNanos();
-    store(new Mute(rule, key, running.map(Mute::fromNs).orElse(nowNs), untilNs, scope.holder(), reason));
-    return Answer.json(Map.of("message", "Muted %s until %s. Its verdicts are still stored.".formatted(describe(rule, key), Words.time(untilNs))));
+    store(
+        new Mute(
+            rule, key, running.map(Mute::fromNs).orElse(nowNs), untilNs, scope.holder(), reason));
+    return Answer.json(
+        Map.of(
+            "message",
+            "Muted %s until %s. Its verdicts are still stored."
+                .formatted(describe(rule, key), Words.time(untilNs))));
   }
 
   private Answer end(Call call) {
@@ -104,7 +123,8 @@ final class MuteRoutes {
     key.forEach((parameter, value) -> {
       Call.required(value, parameter);
       if (!rule.parameters().contains(parameter)) {
-        throw HttpFailure.badRequest("%s has no parameter '%s'. It has %s".formatted(name, parameter, rule.parameters()));
+        throw HttpFailure.badRequest(
+            "%s has no parameter '%s'. It has %s".formatted(name, parameter, rule.parameters()));
       }
     });
   }
@@ -112,7 +132,10 @@ final class MuteRoutes {
   /** Forgets a team's mutes that ended long ago, and if it has too many, the first that ended. */
   private void makeRoom(List<Mute> all, String team, long nowNs) {
     List<Mute> own =
-        all.stream().filter(mute -> TeamNames.teamOf(mute.rule()).equals(team)).sorted(Comparator.comparingLong(Mute::untilNs)).toList();
+        all.stream()
+            .filter(mute -> TeamNames.teamOf(mute.rule()).equals(team))
+            .sorted(Comparator.comparingLong(Mute::untilNs))
+            .toList();
     int left = own.size();
     for (Mute mute : own) {
       if (mute.untilNs() <= nowNs - (left < MOST_A_TEAM ? KEPT_AFTER_ITS_END.toNanos() : 0)) {
@@ -126,7 +149,9 @@ final class MuteRoutes {
   }
 
   private void store(Mute mute) {
-    cluster.control(new Request.SetValue(mute.settingsKey(), Answer.JSON.writeValueAsString(mute)), Reply.Done.class);
+    cluster.control(
+        new Request.SetValue(mute.settingsKey(), Answer.JSON.writeValueAsString(mute)),
+        Reply.Done.class);
   }
 
   private long nowNs() {

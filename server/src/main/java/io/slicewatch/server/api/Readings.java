@@ -93,7 +93,10 @@ final class Readings {
 
   /** The names of those of some types that a rule file has ever had. The others are ignored. */
   List<String> knownAmong(List<EventSchema> schemas) {
-    return schemas.stream().map(EventSchema::name).filter(type -> !program.typesNamed(type).isEmpty()).toList();
+    return schemas.stream()
+        .map(EventSchema::name)
+        .filter(type -> !program.typesNamed(type).isEmpty())
+        .toList();
   }
 
   /** What a source declares for a type that it names, or null if no file has ever had it. */

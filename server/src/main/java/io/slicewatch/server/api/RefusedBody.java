@@ -68,7 +68,9 @@ final class RefusedBody implements PostLines {
    * @param source every event's, if it is given
    * @param mayEmit the types that the sender's token allows. It can put no other in doubt
    */
-  RefusedBody(Declarations declared, @Nullable String source, Predicate<String> mayEmit) { this.declared = declared; this.mayEmit = mayEmit;
+  RefusedBody(Declarations declared, @Nullable String source, Predicate<String> mayEmit) {
+    this.declared = declared;
+    this.mayEmit = mayEmit;
     this.source = source;
   }
 
@@ -147,7 +149,8 @@ final class RefusedBody implements PostLines {
       return false;
     }
     for (int i = 0; i < events.size(); i++) {
-      if (events.type(i) != Events.UNDECLARED && mayEmit.test(declared.schemas().get(events.type(i)).name())) {
+      if (events.type(i) != Events.UNDECLARED
+          && mayEmit.test(declared.schemas().get(events.type(i)).name())) {
         int schema = indexOf(declared.schemas().get(events.type(i)));
         int length = events.length(i);
         add(

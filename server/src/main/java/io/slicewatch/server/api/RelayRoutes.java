@@ -73,15 +73,9 @@ final class RelayRoutes {
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()));
     requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types()));
-    PostDesk.Submit submit = new PostDesk.Submit(post,
-            false,
-            false,
-            0,
-            0,
-            rules.change(),
-            again,
-            batch.header().log().home(),
-            null);
+    PostDesk.Submit submit =
+        new PostDesk.Submit(
+            post, false, false, 0, 0, rules.change(), again, batch.header().log().home(), null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());

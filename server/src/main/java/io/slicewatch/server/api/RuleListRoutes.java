@@ -1,20 +1,21 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.http.Answer;
-import java.util.ArrayList;
-import io.slicewatch.server.http.Call;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import java.util.stream.Collectors;
+import io.slicewatch.cluster.map.Revision;
+import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.Route;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.map.Revision;
-import io.slicewatch.server.http.Route;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.cluster.map.RuleEdit;
-import io.slicewatch.rules.TeamNames;
+
 /** Lists the rules in force, and the changes that led to them. */
 final class RuleListRoutes {
   /**
@@ -25,14 +26,26 @@ final class RuleListRoutes {
    * @param partial whether its counts leave out some range of keys
    */
   record ListedRule(
-      String name, String file, boolean shadow, @Nullable String suspended, List<MuteRoutes.Shown> mutes, long instances, long stepsPerSecond, boolean partial) {}
+      String name,
+      String file,
+      boolean shadow,
+      @Nullable String suspended,
+      List<MuteRoutes.Shown> mutes,
+      long instances,
+      long stepsPerSecond,
+      boolean partial) {}
 
   /**
    * A change of rules.
    *
    * @param by who asked for it, if that is known
    */
-  record ListedChange(int change, @Nullable String effective, @Nullable String by, List<String> files, String summary) {}
+  record ListedChange(
+      int change,
+      @Nullable String effective,
+      @Nullable String by,
+      List<String> files,
+      String summary) {}
 
   private final ClusterAccess cluster;
 
@@ -41,7 +54,8 @@ final class RuleListRoutes {
   }
 
   List<Route> routes() {
-    return List.of(Route.read("/v1/rules/list", this::list), Route.read("/v1/rules/history", this::history));
+    return List.of(
+        Route.read("/v1/rules/list", this::list), Route.read("/v1/rules/history", this::history));
   }
 
   private Answer list(Call call) {
@@ -49,13 +63,23 @@ final class RuleListRoutes {
     RulesInForce rules = RulesInForce.of(cluster.viewWithRules());
     Survey survey = Survey.take(cluster, _ -> true);
     Map<String, List<MuteRoutes.Shown>> mutes =
-        MuteRoutes.lasting(survey.map().settings(), survey.nowNs()).collect(Collectors.groupingBy(MuteRoutes.Shown::rule));
+        MuteRoutes.lasting(survey.map().settings(), survey.nowNs())
+            .collect(Collectors.groupingBy(MuteRoutes.Shown::rule));
     Iterator<Rule> texts = rules.ruleSet().rules().iterator();
     List<ListedRule> listed = new ArrayList<>();
     for (RuleView rule : RuleView.of(survey, rules)) {
       String file = texts.next().place().file();
       if (scope.includes(rule.name())) {
-        listed.add(new ListedRule(rule.name(), file, rule.shadow(), rule.suspended(), mutes.getOrDefault(rule.name(), List.of()), rule.instances(), rule.stepsPerSecond(), rule.partial()));
+        listed.add(
+            new ListedRule(
+                rule.name(),
+                file,
+                rule.shadow(),
+                rule.suspended(),
+                mutes.getOrDefault(rule.name(), List.of()),
+                rule.instances(),
+                rule.stepsPerSecond(),
+                rule.partial()));
       }
     }
     return Answer.json(Map.of("rules", listed));
@@ -67,7 +91,8 @@ final class RuleListRoutes {
     ClusterMap map = cluster.map();
     List<ListedChange> listed = new ArrayList<>();
     for (int number = map.inForce().number(); number > 0 && listed.size() < limit; number--) {
-      ListedChange change = describe(map.changes().get(number - 1), map.changes().get(number), scope);
+      ListedChange change =
+          describe(map.changes().get(number - 1), map.changes().get(number), scope);
       if (change != null) {
         listed.add(change);
       }
@@ -84,22 +109,32 @@ final class RuleListRoutes {
       List<String> files =
           revision.undos().stream()
               .map(Revision.Undo::file)
-              .filter(file -> scope.team().isEmpty() || TeamNames.teamOfFile(file).equals(scope.team()))
+              .filter(
+                  file -> scope.team().isEmpty() || TeamNames.teamOfFile(file).equals(scope.team()))
               .toList();
       String by = revision.author().name();
-      return files.isEmpty() && stopped.isEmpty() && suspendedOnlyIn(before, change, scope).isEmpty()
+      return files.isEmpty()
+              && stopped.isEmpty()
+              && suspendedOnlyIn(before, change, scope).isEmpty()
           ? null
-          : new ListedChange(change.number(), effective, by.isEmpty() ? null : by, files, revision.summary());
+          : new ListedChange(
+              change.number(), effective, by.isEmpty() ? null : by, files, revision.summary());
     } else if (!stopped.isEmpty()) {
-      String summary = Revision.summaryOf("suspended", stopped) + ": " + change.suspended().get(stopped.getFirst());
+      String summary =
+          Revision.summaryOf("suspended", stopped)
+              + ": "
+              + change.suspended().get(stopped.getFirst());
       return new ListedChange(change.number(), effective, "the cluster", List.of(), summary);
     }
     return scope.team().isEmpty() && !RuleEdit.NONE.equals(change.edit())
-        ? new ListedChange(change.number(), effective, null, List.of(), "made under an earlier release")
+        ? new ListedChange(
+            change.number(), effective, null, List.of(), "made under an earlier release")
         : null;
   }
 
   private static List<String> suspendedOnlyIn(Change one, Change other, TeamScope scope) {
-    return one.suspended().keySet().stream().filter(rule -> scope.includes(rule) && !other.suspended().containsKey(rule)).toList();
+    return one.suspended().keySet().stream()
+        .filter(rule -> scope.includes(rule) && !other.suspended().containsKey(rule))
+        .toList();
   }
 }

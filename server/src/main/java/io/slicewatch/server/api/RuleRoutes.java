@@ -1,13 +1,13 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.TeamNames;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -31,7 +31,8 @@ final class RuleRoutes {
       // false violations. Set it when no earlier event matters. See journal/switches.md.
       boolean fresh,
       boolean dryRun,
-      @Nullable Integer ifChange, @Nullable Integer rollbackTo) {}
+      @Nullable Integer ifChange,
+      @Nullable Integer rollbackTo) {}
 
   record Outcome(String rule, String action, boolean pastIsGap) {}
 
@@ -68,14 +69,17 @@ final class RuleRoutes {
     String team = TeamScope.toRead(call).team();
     Change inForce = cluster.map().inForce();
     int number = (int) call.number("change", inForce.number(), Integer.MAX_VALUE);
-    Map<String, String> files = call.parameter("change") == null ? inForce.ruleFiles() : filesAt(team, number);
+    Map<String, String> files =
+        call.parameter("change") == null ? inForce.ruleFiles() : filesAt(team, number);
     return Answer.json(new Rules(number, new TreeMap<>(files), team.isEmpty() ? null : team));
   }
 
   private Map<String, String> filesAt(String team, int number) {
-    ClusterMap map = number <= cluster.map().inForce().number() ? cluster.map() : cluster.newestMap();
+    ClusterMap map =
+        number <= cluster.map().inForce().number() ? cluster.map() : cluster.newestMap();
     if (number < 0 || number > map.inForce().number()) {
-      throw HttpFailure.badRequest("there is no change " + number + "; see 'slicewatch rules history'");
+      throw HttpFailure.badRequest(
+          "there is no change " + number + "; see 'slicewatch rules history'");
     }
     Map<String, String> files = FileHistory.filesAt(map, team, number);
     if (files == null) {
@@ -87,7 +91,9 @@ final class RuleRoutes {
   private Answer suspend(Call call, boolean resume) {
     TeamScope scope = TeamScope.toChange(call, cluster);
     List<String> names =
-        Call.required(call.json(Names.class).rules(), "rules").stream().map(name -> scope.own(Call.required(name, "rules"))).toList();
+        Call.required(call.json(Names.class).rules(), "rules").stream()
+            .map(name -> scope.own(Call.required(name, "rules")))
+            .toList();
     // A node whose map is behind might not know of a rule that has just been applied.
     cluster.control(new Request.CatchUp(), Reply.Done.class);
     RuleSet rules = RulesInForce.ruleSetOf(cluster.view());
@@ -99,7 +105,8 @@ final class RuleRoutes {
         throw HttpFailure.badRequest("the cluster has no rule named " + name);
       }
     }
-    return Answer.json(cluster.control(new Request.SuspendRules(names, resume, scope.author()), Reply.Done.class));
+    return Answer.json(
+        cluster.control(new Request.SuspendRules(names, resume, scope.author()), Reply.Done.class));
   }
 
   private Request.ApplyRules requestFor(Apply apply, TeamScope scope) {
@@ -107,12 +114,16 @@ final class RuleRoutes {
     if (rollbackTo != null && (apply.files() != null || apply.remove() != null)) {
       throw HttpFailure.badRequest("rollback_to goes with neither files nor remove");
     }
-    Map<String, String> given = rollbackTo == null ? Call.required(apply.files(), "files") : filesAt(scope.team(), rollbackTo);
+    Map<String, String> given =
+        rollbackTo == null
+            ? Call.required(apply.files(), "files")
+            : filesAt(scope.team(), rollbackTo);
     Map<String, String> files = new TreeMap<>();
     given.forEach((path, text) -> {
       TeamScope.requireTeam(TeamNames.teamOfFile(scope.ownFile(path)), cluster);
-if (files.put(scope.ownFile(path), Call.required(text, path)) != null) {
-        throw HttpFailure.badRequest("two of the files are named " + RuleFile.baseName(path) + ". Rename one");
+      if (files.put(scope.ownFile(path), Call.required(text, path)) != null) {
+        throw HttpFailure.badRequest(
+            "two of the files are named " + RuleFile.baseName(path) + ". Rename one");
       }
     });
     List<String> remove =
@@ -120,7 +131,8 @@ if (files.put(scope.ownFile(path), Call.required(text, path)) != null) {
             .map(name -> scope.ownFile(Call.required(name, "remove")))
             .toList();
     boolean prune = apply.prune() || rollbackTo != null;
-    return new Request.ApplyRules(files, remove, prune, apply.fresh(), apply.dryRun(), apply.ifChange(), scope.author());
+    return new Request.ApplyRules(
+        files, remove, prune, apply.fresh(), apply.dryRun(), apply.ifChange(), scope.author());
   }
 
   private Answer apply(Call call) {
@@ -128,7 +140,8 @@ if (files.put(scope.ownFile(path), Call.required(text, path)) != null) {
     TeamScope scope = TeamScope.toChange(call, cluster);
     Reply.Applied applied = cluster.control(requestFor(apply, scope), Reply.Applied.class);
     List<Outcome> outcomes =
-        applied.rules().stream().filter(rule -> scope.includes(rule.rule()))
+        applied.rules().stream()
+            .filter(rule -> scope.includes(rule.rule()))
             .map(rule -> new Outcome(rule.rule(), Words.of(rule.kind()), rule.pastIsGap()))
             .toList();
     String effective = apply.dryRun() ? null : Words.time(applied.effectiveNs());

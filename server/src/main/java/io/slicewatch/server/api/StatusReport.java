@@ -133,7 +133,11 @@ record StatusReport(
         sum(survey.shards().values(), ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::bytes),
         Waits.of(survey, sources, ruleViews),
-        Stream.of(VerdictWarnings.of(survey), TeamRoutes.warnings(survey.map(), ruleViews), Waits.warnings(survey, rules, ruleViews)).flatMap(List::stream)
+        Stream.of(
+                VerdictWarnings.of(survey),
+                TeamRoutes.warnings(survey.map(), ruleViews),
+                Waits.warnings(survey, rules, ruleViews))
+            .flatMap(List::stream)
             .toList(),
         map.members().stream().map(member -> nodeRow(survey, member)).toList(),
         map.lanes().stream().map(lane -> logRow(survey, lane)).toList(),

@@ -1,26 +1,27 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.http.Answer;
-import java.util.ArrayList;
-import io.slicewatch.server.http.Call;
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import java.util.stream.Collectors;
 import io.slicewatch.cluster.teams.EventOwners;
-import java.util.HashMap;
+import io.slicewatch.cluster.teams.Quota;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.slicewatch.cluster.teams.Quota;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.server.http.Route;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
+import org.jspecify.annotations.Nullable;
+
 /** Adds, lists and removes teams, and sets their quotas. */
 final class TeamRoutes {
   record SetTeam(@Nullable String name, @Nullable Map<String, Long> quotas) {}
@@ -33,7 +34,12 @@ final class TeamRoutes {
    * @param events the event types that it owns
    * @param partial whether its instances and steps leave out some range of keys
    */
-  record ListedTeam(String name, Map<String, Long> quotas, Map<String, Long> used, List<String> events, boolean partial) {}
+  record ListedTeam(
+      String name,
+      Map<String, Long> quotas,
+      Map<String, Long> used,
+      List<String> events,
+      boolean partial) {}
 
   private static final long MOST_OF_A_QUOTA = 1_000_000_000_000_000L;
 
@@ -58,7 +64,10 @@ final class TeamRoutes {
       for (Quota quota : List.of(Quota.INSTANCES, Quota.STEPS)) {
         long used = used(team.name(), quota, map, rulesByTeam);
         if (!team.allows(quota, used + used / 4)) {
-          warnings.add("over 80% of " + team.describe(quota) + ", is in use. Beyond it rules are suspended; see 'slicewatch teams list'");
+          warnings.add(
+              "over 80% of "
+                  + team.describe(quota)
+                  + ", is in use. Beyond it rules are suspended; see 'slicewatch teams list'");
         }
       }
     }
@@ -72,7 +81,10 @@ final class TeamRoutes {
     Map<String, List<RuleView>> rulesByTeam = byTeam(RuleView.of(survey, rules));
     Map<String, List<String>> typesByTeam = new HashMap<>();
     EventOwners.declaringFiles(map.inForce().ruleFiles())
-        .forEach((type, file) -> typesByTeam.computeIfAbsent(TeamNames.teamOfFile(file), _ -> new ArrayList<>()).add(type));
+        .forEach((type, file) ->
+            typesByTeam
+                .computeIfAbsent(TeamNames.teamOfFile(file), _ -> new ArrayList<>())
+                .add(type));
     List<ListedTeam> listed = new ArrayList<>();
     for (TeamSettings team : TeamSettings.allIn(map.settings())) {
       Map<String, Long> quotas = new LinkedHashMap<>();
@@ -81,8 +93,15 @@ final class TeamRoutes {
         quotas.put(quota.word(), team.limit(quota));
         used.put(quota.word(), used(team.name(), quota, map, rulesByTeam));
       }
-      boolean partial = rulesByTeam.getOrDefault(team.name(), List.of()).stream().anyMatch(RuleView::partial);
-      listed.add(new ListedTeam(team.name(), quotas, used, typesByTeam.getOrDefault(team.name(), List.of()), partial));
+      boolean partial =
+          rulesByTeam.getOrDefault(team.name(), List.of()).stream().anyMatch(RuleView::partial);
+      listed.add(
+          new ListedTeam(
+              team.name(),
+              quotas,
+              used,
+              typesByTeam.getOrDefault(team.name(), List.of()),
+              partial));
     }
     return Answer.json(Map.of("teams", listed));
   }
@@ -91,12 +110,17 @@ final class TeamRoutes {
     return rules.stream().collect(Collectors.groupingBy(rule -> TeamNames.teamOf(rule.name())));
   }
 
-  private static long used(String team, Quota quota, ClusterMap map, Map<String, List<RuleView>> rulesByTeam) {
+  private static long used(
+      String team, Quota quota, ClusterMap map, Map<String, List<RuleView>> rulesByTeam) {
     List<RuleView> rules = rulesByTeam.getOrDefault(team, List.of());
     return switch (quota) {
       case RULES -> rules.size();
       case TEXT -> Change.chars(TeamNames.filesOf(team, map.changes().getLast().ruleFiles()));
-      case DESTINATIONS -> map.settings().values().keySet().stream().filter(key -> key.startsWith(DeliveryProgress.KEY_PREFIX + TeamNames.fullName(team, ""))).count();
+      case DESTINATIONS ->
+          map.settings().values().keySet().stream()
+              .filter(
+                  key -> key.startsWith(DeliveryProgress.KEY_PREFIX + TeamNames.fullName(team, "")))
+              .count();
       case INSTANCES -> StatusReport.sum(rules, RuleView::instances);
       case STEPS -> StatusReport.sum(rules, RuleView::stepsPerSecond);
     };
@@ -110,14 +134,19 @@ final class TeamRoutes {
     }
     TeamSettings old = TeamSettings.find(cluster.newestMap().settings(), name);
     Map<Quota, Long> quotas = new HashMap<>(old == null ? Map.of() : old.quotas());
-    Objects.requireNonNullElse(set.quotas(), Map.<String, Long>of()).forEach((word, limit) -> {
-      if (Call.required(limit, word) < 0 || limit > MOST_OF_A_QUOTA) {
-        throw HttpFailure.badRequest("a quota is a whole number up to 10^15, or 0 for no limit");
-      }
-      quotas.put(quotaNamed(word), limit);
-    });
-    cluster.control(new Request.SetValue(TeamSettings.key(name), new TeamSettings(name, quotas).value()), Reply.Done.class);
-    return Answer.json(Map.of("message", (old == null ? "Added" : "Updated") + " team " + name + "."));
+    Objects.requireNonNullElse(set.quotas(), Map.<String, Long>of())
+        .forEach((word, limit) -> {
+          if (Call.required(limit, word) < 0 || limit > MOST_OF_A_QUOTA) {
+            throw HttpFailure.badRequest(
+                "a quota is a whole number up to 10^15, or 0 for no limit");
+          }
+          quotas.put(quotaNamed(word), limit);
+        });
+    cluster.control(
+        new Request.SetValue(TeamSettings.key(name), new TeamSettings(name, quotas).value()),
+        Reply.Done.class);
+    return Answer.json(
+        Map.of("message", (old == null ? "Added" : "Updated") + " team " + name + "."));
   }
 
   private static Quota quotaNamed(String word) {
@@ -133,10 +162,14 @@ final class TeamRoutes {
     ClusterMap map = cluster.newestMap();
     if (TeamSettings.find(map.settings(), name) == null) {
       throw HttpFailure.badRequest("the cluster has no team " + name);
-    } else if (used(name, Quota.TEXT, map, Map.of()) + used(name, Quota.DESTINATIONS, map, Map.of()) > 0) {
-      throw HttpFailure.badRequest("remove the rule files and the destinations of team " + name + " first");
+    } else if (used(name, Quota.TEXT, map, Map.of()) + used(name, Quota.DESTINATIONS, map, Map.of())
+        > 0) {
+      throw HttpFailure.badRequest(
+          "remove the rule files and the destinations of team " + name + " first");
     }
     cluster.control(new Request.SetValue(TeamSettings.key(name), null), Reply.Done.class);
-    return Answer.json(Map.of("message", "Removed team " + name + ". Its tokens can read until they are revoked."));
+    return Answer.json(
+        Map.of(
+            "message", "Removed team " + name + ". Its tokens can read until they are revoked."));
   }
 }

@@ -1,12 +1,13 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.security.Token;
+
 /**
  * The team that a request is about: the one in its parameter {@code team}, or else its token's.
  *
@@ -19,7 +20,8 @@ public record TeamScope(String team, String holder) {
     Token token = call.token();
     String named = named(call);
     return new TeamScope(
-        named.isEmpty() && token != null ? token.team() : named, token == null ? "" : token.holder());
+        named.isEmpty() && token != null ? token.team() : named,
+        token == null ? "" : token.holder());
   }
 
   /** The scope of an order. Its team exists, and the token may act for it. */
@@ -38,7 +40,8 @@ public record TeamScope(String team, String holder) {
         && TeamSettings.find(cluster.map().settings(), team) == null
         && TeamSettings.find(cluster.newestMap().settings(), team) == null) {
       throw HttpFailure.badRequest(
-          "the cluster has no team %s. An operator adds it with 'slicewatch teams set %s'".formatted(team, team));
+          "the cluster has no team %s. An operator adds it with 'slicewatch teams set %s'"
+              .formatted(team, team));
     }
   }
 

@@ -1,13 +1,14 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.stream.Stream;
-import io.slicewatch.rules.TeamNames;
-import io.slicewatch.cluster.verdicts.VerdictBatch;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which verdicts a reader has asked for. A token's team plays no part, so that a reader who asks
  * for all gets all.
@@ -25,11 +26,13 @@ record VerdictFilter(@Nullable String rule, String team, long sinceNs, long unti
     if (sinceNs > untilNs) {
       throw HttpFailure.badRequest("since is later than until");
     }
-    return new VerdictFilter(rule == null ? null : TeamNames.fullName(team, rule), team, sinceNs, untilNs);
+    return new VerdictFilter(
+        rule == null ? null : TeamNames.fullName(team, rule), team, sinceNs, untilNs);
   }
 
   boolean takesRule(String name) {
-    return (rule == null || rule.equals(name)) && (team.isEmpty() || TeamNames.teamOf(name).equals(team));
+    return (rule == null || rule.equals(name))
+        && (team.isEmpty() || TeamNames.teamOf(name).equals(team));
   }
 
   boolean takesTime(long timeNs) {
@@ -48,7 +51,10 @@ record VerdictFilter(@Nullable String rule, String team, long sinceNs, long unti
       taken = taken.filter(batch -> takesRule(VerdictBatch.ruleOf(batch)));
     }
     if (sinceNs != Long.MIN_VALUE || untilNs != Long.MAX_VALUE) {
-      taken = taken.map(batch -> VerdictBatch.between(batch, sinceNs, untilNs)).filter(batch -> new VerdictBatch(batch).next());
+      taken =
+          taken
+              .map(batch -> VerdictBatch.between(batch, sinceNs, untilNs))
+              .filter(batch -> new VerdictBatch(batch).next());
     }
     return taken.toList();
   }

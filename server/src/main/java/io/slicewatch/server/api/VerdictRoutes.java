@@ -88,7 +88,7 @@ final class VerdictRoutes {
     VerdictFilter filter = VerdictFilter.of(call);
     String rule = filter.rule();
     boolean hasCursor = from > 0;
- from = hasCursor ? from : filter.firstCursor(log);
+    from = hasCursor ? from : filter.firstCursor(log);
     long completeFrom = 0;
     boolean hasSkipped = false;
     Page page;
@@ -105,7 +105,7 @@ final class VerdictRoutes {
       hasSkipped |= hasCursor && page.completeFrom(rule) > Math.max(from, completeFrom);
       completeFrom = Math.max(completeFrom, page.completeFrom(rule));
       from = Math.max(from, page.next());
- hasCursor = from > 0;
+      hasCursor = from > 0;
       ahead = Math.max(ahead, page.ahead());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
 

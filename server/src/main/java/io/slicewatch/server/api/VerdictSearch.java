@@ -95,7 +95,7 @@ final class VerdictSearch {
     before = Math.min(before, end);
     after = laterThanNs == null ? after : Math.max(after, log.firstSince(laterThanNs + 1));
     after = Math.max(after, filter.firstCursor(log));
-call.reserve(before > after ? MEMORY_BYTES : 0);
+    call.reserve(before > after ? MEMORY_BYTES : 0);
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
     long startedAt = before;
     long window = 4;
@@ -158,7 +158,9 @@ call.reserve(before > after ? MEMORY_BYTES : 0);
     ArrayDeque<Match> matches = new ArrayDeque<>();
     VerdictBatch batch = new VerdictBatch(bytes);
     for (int number = 0; number < verdicts && batch.next(); number++) {
-      if ((laterThanNs == null || batch.timeNs() > laterThanNs) && filter.takesTime(batch.timeNs()) && isWanted(batch.model())) {
+      if ((laterThanNs == null || batch.timeNs() > laterThanNs)
+          && filter.takesTime(batch.timeNs())
+          && isWanted(batch.model())) {
         Verdict verdict = batch.verdict();
         if (text.isEmpty() || hasText(verdict)) {
           matches.add(new Match(number, verdict));

@@ -1,11 +1,11 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -172,7 +172,7 @@ final class Alertmanager implements Receiver {
         alert.labels.putAll(
             Map.of("verdict", "violation", "owner", group.owner(), "severity", group.severity()));
         alert.labels.put("team", TeamNames.teamOf(group.rule()));
-alert.labels.put("until", Long.toString(group.until()));
+        alert.labels.put("until", Long.toString(group.until()));
         alert.annotations.put("summary", "Withdrawn, or counted in a newer alert");
         ending.add(alert);
       }

@@ -1,11 +1,10 @@
 package io.slicewatch.server.delivery;
 
-import java.util.function.Function;
-import io.slicewatch.server.api.Mute;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.delivery.Notification.Loss;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,11 +65,13 @@ final class Courier implements Runnable {
       VerdictLog log,
       Destination destination,
       Supplier<Receiver> receivers,
-      Supplier<TroubleWatch.Look> troubles, Function<String, List<Mute>> mutesOfRule) {
+      Supplier<TroubleWatch.Look> troubles,
+      Function<String, List<Mute>> mutesOfRule) {
     this.log = log;
     this.destination = destination;
     this.receivers = receivers;
-    this.troubles = troubles; this.mutesOfRule = mutesOfRule;
+    this.troubles = troubles;
+    this.mutesOfRule = mutesOfRule;
   }
 
   @Override

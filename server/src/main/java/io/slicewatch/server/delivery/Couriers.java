@@ -1,12 +1,10 @@
 package io.slicewatch.server.delivery;
 
-import java.util.stream.Collectors;
-import io.slicewatch.server.api.Mute;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +12,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the couriers that this node should. Verdicts are delivered by the verdict log's primary, and
@@ -94,7 +94,8 @@ public final class Couriers {
             log,
             destination,
             () -> Receiver.of(destination, log, clusterId, console),
-            () -> watch.look(cluster), rule -> mutesByRule.getOrDefault(rule, List.of()));
+            () -> watch.look(cluster),
+            rule -> mutesByRule.getOrDefault(rule, List.of()));
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }
 }

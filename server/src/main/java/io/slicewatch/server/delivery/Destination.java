@@ -1,9 +1,9 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.rules.TeamNames;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where some notifications go. Each is kept, as JSON, among the values of the cluster's settings.
  *
-  * @param name with a team's name in it, the destination hears only of that team's rules
-* @param urls one for a webhook, and one for each replica of an Alertmanager
+ * @param name with a team's name in it, the destination hears only of that team's rules
+ * @param urls one for a webhook, and one for each replica of an Alertmanager
  * @param owners the rules' owners that it takes, or none for all
  * @param severities likewise
  * @param secret signs a webhook's requests
@@ -115,7 +115,8 @@ public record Destination(
   @Nullable Subject subjectOf(Verdict verdict) {
     Verdict.Rule rule = verdict.rule();
     String team = TeamNames.teamOf(name);
-    if (rule.shadow() || (!team.isEmpty() && !team.equals(TeamNames.teamOf(rule.name())))
+    if (rule.shadow()
+        || (!team.isEmpty() && !team.equals(TeamNames.teamOf(rule.name())))
         || (!owners.isEmpty() && !owners.contains(rule.owner()))
         || (!severities.isEmpty() && !severities.contains(rule.severity()))) {
       return null;

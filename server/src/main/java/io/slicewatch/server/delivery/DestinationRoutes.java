@@ -1,14 +1,14 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.cluster.teams.Quota;
-import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
-import io.slicewatch.server.api.TeamScope;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.teams.Quota;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.TeamScope;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
@@ -66,8 +66,12 @@ public final class DestinationRoutes {
   public List<Route> routes() {
     return List.of(
         Route.read("/v1/destinations", call -> list(TeamScope.toRead(call))),
-        Route.team("/v1/destinations/add", call -> add(call.json(Add.class), TeamScope.toChange(call, cluster))),
-        Route.team("/v1/destinations/remove", call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
+        Route.team(
+            "/v1/destinations/add",
+            call -> add(call.json(Add.class), TeamScope.toChange(call, cluster))),
+        Route.team(
+            "/v1/destinations/remove",
+            call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
   }
 
   private Answer list(TeamScope scope) {
@@ -100,7 +104,8 @@ public final class DestinationRoutes {
     boolean webhook = kind == Destination.Kind.WEBHOOK;
     Optional<Destination> old = find(name);
     require(
-        (scope.team().isEmpty() ? name : TeamNames.shortName(name)).matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
+        (scope.team().isEmpty() ? name : TeamNames.shortName(name))
+            .matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
         "a name is up to 64 ASCII letters, digits, - and _");
     require(
         !urls.isEmpty() && urls.size() <= (webhook ? 1 : MAX_URLS),
@@ -136,8 +141,7 @@ public final class DestinationRoutes {
     if (!scope.team().isEmpty()) {
       checkQuota(scope, name, stored);
     }
-    cluster.control(new Request.SetValue(Destination.key(name), stored),
-        Reply.Done.class);
+    cluster.control(new Request.SetValue(Destination.key(name), stored), Reply.Done.class);
     return Answer.json(
         Map.of(
             "message",
@@ -147,11 +151,18 @@ public final class DestinationRoutes {
   private void checkQuota(TeamScope scope, String name, String stored) {
     Settings settings = cluster.newestMap().settings();
     TeamSettings team = TeamSettings.find(settings, scope.team());
-    long others = Destination.allIn(settings).stream().filter(one -> scope.includes(one.name()) && !one.name().equals(name)).count();
+    long others =
+        Destination.allIn(settings).stream()
+            .filter(one -> scope.includes(one.name()) && !one.name().equals(name))
+            .count();
     if (team != null && !settings.values().containsKey(Destination.key(name))) {
-      require(team.allows(Quota.DESTINATIONS, others + 1), "one more would be over " + team.describe(Quota.DESTINATIONS));
+      require(
+          team.allows(Quota.DESTINATIONS, others + 1),
+          "one more would be over " + team.describe(Quota.DESTINATIONS));
     }
-    require(stored.length() <= MAX_CHARS_FOR_A_TEAM, "a team's destination may have " + MAX_CHARS_FOR_A_TEAM + " characters of settings");
+    require(
+        stored.length() <= MAX_CHARS_FOR_A_TEAM,
+        "a team's destination may have " + MAX_CHARS_FOR_A_TEAM + " characters of settings");
   }
 
   private Answer remove(Remove remove, TeamScope scope) {

@@ -1,10 +1,10 @@
 package io.slicewatch.server.http;
 
-import java.util.Collection;
-import io.slicewatch.server.security.Token;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.slicewatch.server.security.Token;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

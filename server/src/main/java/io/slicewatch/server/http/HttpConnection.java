@@ -26,7 +26,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
 import io.slicewatch.server.net.Sockets;
 import io.slicewatch.server.security.LocalUser;
-import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -233,9 +232,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     releaseBody();
     Arrivals arrivals = service.arrivals();
     Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(incoming) : null;
-    if (refusal == null
-        && requireNonNull(route).isOrder()
-        && incoming.mayBeAbandoned()) {
+    if (refusal == null && requireNonNull(route).isOrder() && incoming.mayBeAbandoned()) {
       // Its sender may have given the order to another node, and others after it.
       refusal = HttpFailure.unavailable("this node stood still, and the request is too old");
     }

@@ -148,7 +148,8 @@ public final class HttpService {
   }
 
   private @Nullable Token checkToken(HttpHeaders headers, @Nullable Role needed) {
-    if (guard == null || needed == null) { return null;
+    if (guard == null || needed == null) {
+      return null;
     }
     String given = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     if (!given.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -160,7 +161,9 @@ public final class HttpService {
     }
     if (!token.role().includes(needed)) {
       String wanted = needed == Role.TEAM ? "admin or team" : needed.word();
-      throw new HttpFailure(403, "this needs a token for " + wanted + ", not one for " + token.role().word()); }
+      throw new HttpFailure(
+          403, "this needs a token for " + wanted + ", not one for " + token.role().word());
+    }
     return token;
   }
 }

@@ -1,16 +1,16 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.EventSchema;
-import java.util.List;
-import io.slicewatch.wire.SourceKind;
-import io.slicewatch.wire.WireException;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Token;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceKind;
+import io.slicewatch.wire.WireException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,8 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
       speaksV2 = Request.opensV2(bytes, offset, length);
     }
     try {
-      if (accepted != null && !rejectsTypes(bytes, offset, length)) { accepted.frame(bytes, offset, length);
+      if (accepted != null && !rejectsTypes(bytes, offset, length)) {
+        accepted.frame(bytes, offset, length);
       }
     } catch (RuntimeException | Error e) {
       Fatal.stop("a listener failed on a frame", e);
@@ -89,7 +90,8 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
         return false;
       }
       List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
-      String objection = token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+      String objection =
+          token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
       if (objection != null) {
         send(new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, objection).encode());
       }

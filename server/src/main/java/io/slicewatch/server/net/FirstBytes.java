@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FirstBytes extends ChannelInboundHandlerAdapter {
   private static final int TLS_HANDSHAKE = 0x16;
-  
+
   private static final int MAX_CLIENT_HELLO_BYTES = 32 << 10;
   private static final long PATIENCE_SECONDS = 30;
   private static final String NEEDS_TLS =

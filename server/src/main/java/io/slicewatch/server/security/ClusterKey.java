@@ -1,10 +1,10 @@
 package io.slicewatch.server.security;
 
-import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
+import io.slicewatch.rules.TeamNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,7 +151,8 @@ public final class ClusterKey {
   }
 
   public static Token newToken(Role role, String team, String name, List<String> types) {
-    return new Token(role, HexFormat.of().toHexDigits(new SecureRandom().nextLong()), team, name, types);
+    return new Token(
+        role, HexFormat.of().toHexDigits(new SecureRandom().nextLong()), team, name, types);
   }
 
   public String sign(Token token) {

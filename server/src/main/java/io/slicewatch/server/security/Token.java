@@ -1,10 +1,10 @@
 package io.slicewatch.server.security;
 
+import io.slicewatch.rules.TeamNames;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
-import io.slicewatch.rules.TeamNames;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +33,17 @@ public record Token(Role role, String id, String team, String name, List<String>
   public Token {
     require((role == Role.TEAM) != team.isEmpty(), "a team token, and no other, names a team");
     require(team.isEmpty() || TeamNames.isTeam(team), TeamNames.FORM);
-    require(NAME.matcher(name).matches(), "a token's name is up to 64 ASCII letters, digits, ., - and _");
+    require(
+        NAME.matcher(name).matches(),
+        "a token's name is up to 64 ASCII letters, digits, ., - and _");
     require(role == Role.EMIT || types.isEmpty(), "only an emit token can be limited to types");
     for (String type : types) {
-      require(TYPE.matcher(type).matches(), "'" + type + "' is not a name that an event type can have");
+      require(
+          TYPE.matcher(type).matches(), "'" + type + "' is not a name that an event type can have");
     }
-    require(String.join(".", types).length() <= MAX_TYPES_CHARS, "a token's types may have " + MAX_TYPES_CHARS + " characters in all");
+    require(
+        String.join(".", types).length() <= MAX_TYPES_CHARS,
+        "a token's types may have " + MAX_TYPES_CHARS + " characters in all");
   }
 
   /** What a text claims to be, or null if it is no token. This does not check its signature. */
@@ -77,7 +82,9 @@ public record Token(Role role, String id, String team, String name, List<String>
     String limit = "this token may emit only " + String.join(", ", types);
     return declared == null
         ? limit + ", so the source must name its types"
-        : limit + ", and not " + declared.stream().filter(type -> !mayEmit(type)).findFirst().orElseThrow();
+        : limit
+            + ", and not "
+            + declared.stream().filter(type -> !mayEmit(type)).findFirst().orElseThrow();
   }
 
   /** How a record of who did something names it. */

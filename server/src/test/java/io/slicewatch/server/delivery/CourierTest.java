@@ -237,7 +237,8 @@ class CourierTest {
                 log,
                 to,
                 () -> Receiver.of(to, log, "c", "http://127.0.0.1"),
-                () -> new TroubleWatch.Look(List.of(), false), _ -> List.of())));
+                () -> new TroubleWatch.Look(List.of(), false),
+                _ -> List.of())));
   }
 
   /** The topics of the next notifications, each of which must hold one verdict. */

@@ -1,12 +1,12 @@
 package io.slicewatch.simulator.control;
 
-import io.slicewatch.cluster.map.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.Programs;
@@ -115,9 +115,17 @@ class RuleChangesTest {
       Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
       Map<String, String> newer = Map.of("all.rules", EVENTS + rule("r", "a", 20));
 
-      assertThat(rig.ask(1, new Request.ApplyRules(newer, List.of(), false, false, false, seen, Author.OPERATOR)))
+      assertThat(
+              rig.ask(
+                  1,
+                  new Request.ApplyRules(
+                      newer, List.of(), false, false, false, seen, Author.OPERATOR)))
           .isInstanceOf(Reply.Applied.class);
-      assertThat(rig.ask(2, new Request.ApplyRules(older, List.of(), false, false, false, seen, Author.OPERATOR)))
+      assertThat(
+              rig.ask(
+                  2,
+                  new Request.ApplyRules(
+                      older, List.of(), false, false, false, seen, Author.OPERATOR)))
           .isInstanceOf(Reply.Refused.class);
       assertThat(rig.map(1).inForce().ruleFiles()).isEqualTo(newer);
     }

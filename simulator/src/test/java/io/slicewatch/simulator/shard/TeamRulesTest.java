@@ -1,33 +1,38 @@
 package io.slicewatch.simulator.shard;
 
-import org.junit.jupiter.api.AfterEach;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.cluster.map.Author;
-import java.time.Duration;
-import io.slicewatch.cluster.map.FileHistory;
-import io.slicewatch.simulator.world.Host;
-import java.util.List;
-import java.util.Map;
-import io.slicewatch.cluster.runtime.Message;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
-import io.slicewatch.simulator.cluster.Shape;
-import java.util.stream.Stream;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.map.FileHistory;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.teams.TeamSettings;
-import org.junit.jupiter.api.Test;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What one team's changes and load can do to another's rules. */
 class TeamRulesTest {
   private static final String EVENTS = "event hold(id: key) event capture(id: key)";
   private static final String PAY = "event pay from \"row\"(id: key, amount: int) if amount > 0";
-  private static final String SETTLED = "rule settled per id { expect hold followed by capture within %s }\n";
+  private static final String SETTLED =
+      "rule settled per id { expect hold followed by capture within %s }\n";
 
   private final ShardRig rig =
-      new ShardRig(EVENTS + SETTLED.formatted("1h"), new Shape(3, 3, 2, 2, 256 << 20, Duration.ofSeconds(30)));
+      new ShardRig(
+          EVENTS + SETTLED.formatted("1h"),
+          new Shape(3, 3, 2, 2, 256 << 20, Duration.ofSeconds(30)));
 
   @AfterEach
   void shutDown() {
@@ -42,9 +47,13 @@ class TeamRulesTest {
     assertThat(refusal("cards", PAY)).contains("belongs to team ledger");
     assertThat(refusal("cards", EVENTS)).contains("belongs to the operators");
     assertThat(refusal("cards", PAY.replace("pay", "mine"))).contains("spelt alike");
-    assertThat(refusal("ledger", PAY.replace("> 0", "> 5"))).contains("would change rules of others: cards.large");
-    assertThat(refusal("ledger", "event other(id: key)")).contains("do not compile").doesNotContain("--prune");
-    assertThat(refusal("ledger", PAY + " rule cards.fake per id { state s { on pay fail \"x\" } }")).contains("write 'rule fake'");
+    assertThat(refusal("ledger", PAY.replace("> 0", "> 5")))
+        .contains("would change rules of others: cards.large");
+    assertThat(refusal("ledger", "event other(id: key)"))
+        .contains("do not compile")
+        .doesNotContain("--prune");
+    assertThat(refusal("ledger", PAY + " rule cards.fake per id { state s { on pay fail \"x\" } }"))
+        .contains("write 'rule fake'");
     applied("ledger", PAY.replace("int)", "int, note: optional text)"));
   }
 
@@ -58,14 +67,16 @@ class TeamRulesTest {
       texts.put(applied("cards", text).change(), text);
       shop.emit("hold", Map.of("id", "h" + edit));
     }
-    assertThat(rig.cluster.map().changes().get(texts.keySet().iterator().next()).ruleFiles()).isEmpty();
+    assertThat(rig.cluster.map().changes().get(texts.keySet().iterator().next()).ruleFiles())
+        .isEmpty();
     rig.cluster.hosts().forEach(Host::kill);
     rig.cluster.hosts().forEach(rig.cluster::boot);
     rig.run(90);
 
     assertThat(rig.violated("cards.settled", "id")).hasSize(6);
     texts.forEach((change, text) ->
-        assertThat(FileHistory.filesAt(rig.cluster.map(), "cards", change)).isEqualTo(Map.of("@cards/main.rules", text)));
+        assertThat(FileHistory.filesAt(rig.cluster.map(), "cards", change))
+            .isEqualTo(Map.of("@cards/main.rules", text)));
   }
 
   @Test
@@ -73,7 +84,10 @@ class TeamRulesTest {
     int small = applied("ledger", PAY).change();
     applied("ledger", PAY + " # edited");
     List<Integer> large =
-        Stream.of("a", "b", "c", "d", "e").map(letter -> applied("cards", "event own(id: key) #" + letter.repeat(400_000)).change()).toList();
+        Stream.of("a", "b", "c", "d", "e")
+            .map(letter ->
+                applied("cards", "event own(id: key) #" + letter.repeat(400_000)).change())
+            .toList();
     rig.run(2);
 
     assertThat(FileHistory.filesAt(rig.cluster.map(), "cards", large.getFirst())).isNull();
@@ -86,7 +100,9 @@ class TeamRulesTest {
   void aTeamThatStaysOverItsQuotaLosesOnlyItsDearestRule(String quota) {
     rig.operator.await(new Request.SetValue(TeamSettings.key("cards"), quota));
     rig.operator.await(new Request.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
-    applied("cards", SETTLED.formatted("1h") + "rule once per id { expect capture at most once in any 1h }");
+    applied(
+        "cards",
+        SETTLED.formatted("1h") + "rule once per id { expect capture at most once in any 1h }");
     applied("ledger", SETTLED.formatted("1h"));
     Application shop = rig.source("shop", "hold", "capture");
     shop.emit("capture", Map.of("id", "twice"));
@@ -98,7 +114,9 @@ class TeamRulesTest {
     rig.run(70);
 
     assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys("cards.settled");
-    assertThat(rig.inconclusive()).extracting(gap -> gap.rule().name()).containsOnly("cards.settled");
+    assertThat(rig.inconclusive())
+        .extracting(gap -> gap.rule().name())
+        .containsOnly("cards.settled");
     assertThat(rig.violated("cards.once", "id")).containsExactly("twice");
   }
 
@@ -114,6 +132,9 @@ class TeamRulesTest {
 
   private Message apply(String team, String text) {
     Map<String, String> files = Map.of(TeamNames.fileOf(team, "main.rules"), text);
-    return rig.operator.await(new Request.ApplyRules(files, List.of(), true, true, false, null, new Author(team, ""))).orElseThrow();
+    return rig.operator
+        .await(
+            new Request.ApplyRules(files, List.of(), true, true, false, null, new Author(team, "")))
+        .orElseThrow();
   }
 }

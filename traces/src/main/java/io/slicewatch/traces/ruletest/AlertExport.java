@@ -1,8 +1,8 @@
 package io.slicewatch.traces.ruletest;
 
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -56,7 +56,8 @@ public final class AlertExport {
     }
     Rule rule =
         rules
-            .rule(name).or(() -> rules.rule(TeamNames.shortName(name)))
+            .rule(name)
+            .or(() -> rules.rule(TeamNames.shortName(name)))
             .orElseThrow(() -> new IllegalArgumentException("there is no rule '" + name + "'"));
     return new AlertExport(rules, rule).write(verdict);
   }
@@ -84,7 +85,8 @@ public final class AlertExport {
     String message = verdict.path("message").asString("");
     return "test %s for %s at \"%s\" {\n%s  %s\n}\n"
         .formatted(
-            RuleText.quote("alert " + verdict.path("id").asString("")), TeamNames.shortName(rule.name()),
+            RuleText.quote("alert " + verdict.path("id").asString("")),
+            TeamNames.shortName(rule.name()),
             Instant.EPOCH.plusNanos(startNs),
             steps,
             ScriptRunner.expect(true, TeamNames.shortName(rule.name()), binding, message));

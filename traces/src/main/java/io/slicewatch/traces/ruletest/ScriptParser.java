@@ -1,6 +1,5 @@
 package io.slicewatch.traces.ruletest;
 
-import io.slicewatch.rules.TeamNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Errors;

@@ -158,7 +158,9 @@ public final class LoadHistory {
     Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
     for (Range range : Range.of(map)) {
       leading(range.copies().stream().filter(ShardCopy::live))
-          .ifPresent(load -> load.useByRule().forEach((rule, use) -> uses.merge(rule, use, ShardLoad.RuleUse::plus)));
+          .ifPresent(load ->
+              load.useByRule()
+                  .forEach((rule, use) -> uses.merge(rule, use, ShardLoad.RuleUse::plus)));
     }
     uses.keySet().removeAll(map.changes().getLast().suspended().keySet());
     return uses;

@@ -256,7 +256,8 @@ final class Model {
         List.of(),
         Map.of(),
         0,
-        List.of(), Map.of());
+        List.of(),
+        Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
