@@ -23,6 +23,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | Trades | Switch | Against |
 |---|---|---|
 | Events that outlive a reboot | A spool folder on disk | Write-back, which can stall `emit` |
+| One team cannot take the cluster's memory or CPU | The [quotas](teams.md) `instances` and `steps` | A rule that is suspended loses alerts |
 | Fewer sockets and handshakes | `sharedConnection()` | One connection's trouble holds up every source on it |
 | Finding a leaked buffer | Netty's leak detection | Stack traces on the event path |
 | `jps` and `jstat` | The JVM's counters | A mapped file whose write-back can pause the JVM |

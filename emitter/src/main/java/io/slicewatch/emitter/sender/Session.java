@@ -546,6 +546,9 @@ public final class Session extends Party {
   }
 
   private void onRejected(Reply.Rejected rejected) {
+    if (rejected.reason() == Reply.Rejection.BUSY && !rejected.message().equals(problem)) {
+      warn("it is not let in: " + rejected.message());
+    }
     disconnected(rejected.message());
     pausedUntilNs = sender.nowNs() + HELLO_RETRY_NS;
     if (rejected.reason() == Reply.Rejection.INVALID) {

@@ -1,0 +1,36 @@
+# Teams
+
+## The problem
+
+A model that tried the cluster as a platform team would found that two teams could not share it. Both called their file `main.rules` and a rule `in_time`. Applying a rule needed the token that can erase everyone's.
+Nothing said who had changed what, and the only way to silence a rule never expired.
+
+## Choices
+
+These were weighed by reasoning. The aim was that lanes, shards and the engine know nothing of teams, so that no verdict can depend on them.
+
+| Question | Lost | Chosen |
+|---|---|---|
+| Where is a rule's team kept? | A field in rules and verdicts, which changes every stored format that has a rule | In its name, `cards.sound`. No older name has a dot, so IDs and stored verdicts are as they were |
+| And a file's? | `cards/main.rules`, which the first release may have stored as a path | `@cards/main.rules` |
+| Who adds the team to the name? | Rewriting the user's text, which moves the columns of errors and spoils `show` and `diff` | The parser. It also takes `rule cards.sound`, since an old change is stored as one text with all its edited rules |
+| Who owns an event type? | A table of owners, with identical copies allowed elsewhere. Every copy would then stop the owner's next edit, and the table could disagree with the files | The one team whose files declare it. There is nothing to store, restore or race |
+| Where are a token's limits? | In the map, which a node may have an old copy of | Signed into the token. A plain token's text is unchanged |
+| Where are an emitter's types checked? | In the lane, which a detour through another node reaches without the token | At the connection, and only for a limited token |
+| How is such an emitter refused? | As invalid, on which it deletes its spool | As busy, so it keeps its events |
+| What does a mute cover? | What a destination reads while it lasts, which differs after a failover. Or all from a cursor on, which hides an old violation that a dismissal releases | Verdicts by their own time. So it does not quieten a storm's backlog: `suspend` does that |
+| Where is the history? | The map's whole files. It keeps 256 KiB of those, which is one change in a large cluster | Each change has, for each file, the piece that it replaced. Teams have equal shares, so one's edits cannot push out another's |
+| What happens over a quota of instances or steps? | Refusing new instances, which drops them silently. Or slowing intake, which harms the other teams | The [suspension](shares.md) that runaway rules get, of the team's dearest rule, after 60 s. Steps count by judged time while a rule catches up, so an outage suspends nobody |
+| Are those two on by default? | Any default loses alerts in some healthy cluster | No. The limits that only refuse a request are |
+
+## Figures
+
+None yet.
+
+## Left
+
+- Teams do not hide anything from each other, and a source's name belongs to nobody.
+- A quota is judged every second and acts after a minute, so it does not stop a burst from filling the memory. Windows and doubt take memory that `instances` does not count.
+- A team may resume a rule that an operator or its quota suspended.
+- Verdicts have no quota of their own. Each counts as 8 steps.
+- An Alertmanager group that lay beside muted violations resolves by time, even if all of its own are withdrawn.
