@@ -1,8 +1,5 @@
 package io.slicewatch.cli;
 
-import java.io.PrintWriter;
-import java.util.stream.Stream;
-import java.io.StringWriter;
 import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +11,8 @@ import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,8 +81,7 @@ class TeamsTest {
     assertRefused("rules mute ledger.sound --for 1h", "does not belong to team cards");
     assertRefused("rules rollback 0 --team ledger", "this token is for team cards");
     assertRefused("teams set cards --quota rules=9", "needs a token for admin");
-    assertRefused(
-        "ledger", "destinations remove cards.pager", "does not belong");
+    assertRefused("ledger", "destinations remove cards.pager", "does not belong");
     assertRefused("rules mute sound --key card=c1 --for 1h", "has no parameter 'card'");
     assertRefused("secrets/admin", "teams remove cards", "first");
     assertThatThrownBy(() ->
@@ -151,7 +150,8 @@ class TeamsTest {
       page.getByLabel("Token")
           .fill(ClusterClient.readCredentials(folder.resolve("cards.credentials")).token());
       page.keyboard().press("Enter");
-      page.getByLabel("Team").selectOption("cards"); page.getByLabel("Verdict").selectOption("violation");
+      page.getByLabel("Team").selectOption("cards");
+      page.getByLabel("Verdict").selectOption("violation");
       PlaywrightAssertions.assertThat(page.locator(".verdicts tr.link")).hasCount(4);
       Chromium.shoot(page, "teams");
       page.getByLabel("Until").fill("2020-01-01T00:00");
@@ -243,7 +243,12 @@ class TeamsTest {
 
   private void assertRefused(String holder, String words, String why) {
     String[] args =
-        Stream.concat(Stream.of(words.split(" ", -1)), Stream.of("--cluster=" + endpoints().getFirst(), "--credentials=" + folder.resolve(holder + ".credentials"))).toArray(String[]::new);
+        Stream.concat(
+                Stream.of(words.split(" ", -1)),
+                Stream.of(
+                    "--cluster=" + endpoints().getFirst(),
+                    "--credentials=" + folder.resolve(holder + ".credentials")))
+            .toArray(String[]::new);
     StringWriter errors = new StringWriter();
     int status = Main.commandLine(args).setErr(new PrintWriter(errors)).execute(args);
     assertThat(errors.toString()).contains(why);
@@ -259,7 +264,10 @@ class TeamsTest {
     return shell("slicewatch alerts --json " + options)
         .outIfOk()
         .lines()
-        .map(JsonMapper.shared()::readTree).filter(verdict -> !verdict.path("binding").isEmpty() || !verdict.at("/gaps/0/cause").asString().equals("delayed"))
+        .map(JsonMapper.shared()::readTree)
+        .filter(verdict ->
+            !verdict.path("binding").isEmpty()
+                || !verdict.at("/gaps/0/cause").asString().equals("delayed"))
         .sorted(Comparator.comparing(verdict -> Instant.parse(verdict.path("time").asString())))
         .toList();
   }
