@@ -143,10 +143,10 @@ final class TotalLimits {
         limits.accept(new Limit(total, sizeFor(total.type()), false));
         yield new Extent(3 * sizeFor(total.type()), ownPlaces, true);
       }
-      case Expr.Negate minus when readsTotal(minus) ->
+      case Expr.Negate minus when isExact || readsTotal(minus) ->
           extent(minus.operand(), most, isExact, limits);
-      case Expr.Abs abs when readsTotal(abs) -> extent(abs.operand(), most, isExact, limits);
-      case Expr.Binary both when readsTotal(both) -> extentOfOperation(both, isExact, limits);
+      case Expr.Abs abs when isExact || readsTotal(abs) -> extent(abs.operand(), most, isExact, limits);
+      case Expr.Binary both when isExact || readsTotal(both) -> extentOfOperation(both, isExact, limits);
       case Expr.Round round when readsTotal(round) -> {
         Extent exact = extent(round.operand(), most, /* isExact= */ true, limits);
         yield new Extent(
