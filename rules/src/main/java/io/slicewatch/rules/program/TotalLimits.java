@@ -145,8 +145,10 @@ final class TotalLimits {
       }
       case Expr.Negate minus when isExact || readsTotal(minus) ->
           extent(minus.operand(), most, isExact, limits);
-      case Expr.Abs abs when isExact || readsTotal(abs) -> extent(abs.operand(), most, isExact, limits);
-      case Expr.Binary both when isExact || readsTotal(both) -> extentOfOperation(both, isExact, limits);
+      case Expr.Abs abs when isExact || readsTotal(abs) ->
+          extent(abs.operand(), most, isExact, limits);
+      case Expr.Binary both when isExact || readsTotal(both) ->
+          extentOfOperation(both, isExact, limits);
       case Expr.Round round when readsTotal(round) -> {
         Extent exact = extent(round.operand(), most, /* isExact= */ true, limits);
         yield new Extent(
