@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.traces.ruletest.AlertExport;
 import io.slicewatch.traces.ruletest.ScriptParser;
 import io.slicewatch.traces.ruletest.ScriptRunner;
@@ -59,7 +61,12 @@ final class ExportCommand implements Callable<Integer> {
           "cannot export: " + Terminal.safe(String.valueOf(e.getMessage())));
     }
     Terminal.print(test);
-    if (!passes(test, rules)) {
+    String team = TeamNames.teamOf(matches.getFirst().path("rule").asString(""));
+    List<Rule> inScope =
+        rules.rules().stream()
+            .filter(rule -> ruleFiles != null || TeamNames.teamOf(rule.name()).equals(team))
+            .toList();
+    if (!passes(test, rules.withRules(inScope))) {
       System.err.println(
           "note: this test does not pass yet. Evidence has only an instance's first and last"
               + " steps, and not always their fields, so add what is missing.");

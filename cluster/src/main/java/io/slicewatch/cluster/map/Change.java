@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
+<<<<<<< HEAD
  * @param level the cluster's {@linkplain Release level} from this change on
+=======
+ * @param revision null if the cluster made this change by itself, or an earlier release stored it
+>>>>>>> work
  */
 public record Change(
     int number,
@@ -40,7 +44,11 @@ public record Change(
     boolean inForce,
     boolean adjusts,
     boolean placesByOwnKey,
+<<<<<<< HEAD
  int level) {
+=======
+    @Nullable Revision revision) {
+>>>>>>> work
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -71,7 +79,12 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         true,
+<<<<<<< HEAD
         true, Release.highestLevel());
+=======
+        true,
+        null);
+>>>>>>> work
   }
 
   /** The size of some rule files. */
@@ -80,6 +93,14 @@ level = Math.max(level, Release.FIRST_LEVEL);
   }
 
   public Change withFiles(Map<String, String> files) {
+    return with(files, revision);
+  }
+
+  public Change with(Revision other) {
+    return with(ruleFiles, other);
+  }
+
+  private Change with(Map<String, String> files, @Nullable Revision newRevision) {
     return new Change(
         number,
         files,
@@ -92,7 +113,12 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         adjusts,
+<<<<<<< HEAD
         placesByOwnKey, level);
+=======
+        placesByOwnKey,
+        newRevision);
+>>>>>>> work
   }
 
   public Change decidedAt(long timeNs) {
@@ -108,7 +134,12 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         adjusts,
+<<<<<<< HEAD
         placesByOwnKey, level);
+=======
+        placesByOwnKey,
+        revision);
+>>>>>>> work
   }
 
   public Change putInForce(Set<String> types) {
@@ -124,6 +155,11 @@ level = Math.max(level, Release.FIRST_LEVEL);
         types,
         true,
         adjusts,
+<<<<<<< HEAD
         placesByOwnKey, level);
+=======
+        placesByOwnKey,
+        revision);
+>>>>>>> work
   }
 }
