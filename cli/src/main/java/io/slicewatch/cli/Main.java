@@ -36,7 +36,7 @@ public final class Main {
           // Running a cluster.
           UpCommand.class,
           NodeCommand.class,
-UpgradeCommand.class,
+          UpgradeCommand.class,
           CredentialsCommand.class,
 
           // Feeding a cluster.

@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.cluster.map.Release;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
@@ -314,8 +314,8 @@ final class NodeCommand implements Callable<Integer> {
                 "memory_bytes",
                 self.memoryBytes()));
     request.put("lowest_level", Release.lowestLevel());
-request.put("highest_level", Release.highestLevel());
-if (expected != null) {
+    request.put("highest_level", Release.highestLevel());
+    if (expected != null) {
       request.put("cluster", HexFormat.of().toHexDigits(expected));
     }
     JsonNode joined = client.call("POST", "/v1/nodes/join", request);

@@ -1,15 +1,15 @@
 package io.slicewatch.cli;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import static io.slicewatch.cli.Terminal.bytes;
 import static io.slicewatch.cli.Terminal.count;
 import static io.slicewatch.cli.Terminal.millis;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -38,7 +38,7 @@ final class StatusText {
                 count(status.path("instances")),
                 millis(status.path("lag_ms"))));
     describeReleases();
-if (!status.path("partial").isEmpty()) {
+    if (!status.path("partial").isEmpty()) {
       out.append(
           "These figures are partial: this node has not heard of all %s.%n"
               .formatted(text(status.path("partial"))));
@@ -81,16 +81,34 @@ if (!status.path("partial").isEmpty()) {
     Map<String, List<String>> nodesByRelease = new TreeMap<>();
     for (JsonNode node : status.path("nodes")) {
       if (node.hasNonNull("release")) {
-        nodesByRelease.computeIfAbsent(text(node.path("release")), _ -> new ArrayList<>()).add(text(node.path("id")));
+        nodesByRelease
+            .computeIfAbsent(text(node.path("release")), _ -> new ArrayList<>())
+            .add(text(node.path("id")));
       }
     }
     int level = status.path("level").asInt(0);
     if (nodesByRelease.size() == 1) {
-      boolean canRise = status.path("nodes").valueStream().allMatch(node -> node.path("highest_level").asInt(0) > level);
-      out.append("Release %s, level %d.%s%n".formatted(String.join("", nodesByRelease.keySet()), level, canRise ? " To finish the upgrade: slicewatch upgrade finalize" : ""));
+      boolean canRise =
+          status
+              .path("nodes")
+              .valueStream()
+              .allMatch(node -> node.path("highest_level").asInt(0) > level);
+      out.append(
+          "Release %s, level %d.%s%n"
+              .formatted(
+                  String.join("", nodesByRelease.keySet()),
+                  level,
+                  canRise ? " To finish the upgrade: slicewatch upgrade finalize" : ""));
     } else if (!nodesByRelease.isEmpty()) {
       out.append("Level %d. The nodes run different releases:%n".formatted(level));
-      nodesByRelease.forEach((release, nodes) -> out.append("  %s on %s%n".formatted(release, nodes.size() > maxRows ? nodes.size() + " nodes" : String.join(", ", nodes))));
+      nodesByRelease.forEach((release, nodes) ->
+          out.append(
+              "  %s on %s%n"
+                  .formatted(
+                      release,
+                      nodes.size() > maxRows
+                          ? nodes.size() + " nodes"
+                          : String.join(", ", nodes))));
     }
   }
 

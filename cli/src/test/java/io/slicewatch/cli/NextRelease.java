@@ -1,7 +1,9 @@
 package io.slicewatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.cluster.map.Release;
+import io.slicewatch.engine.Verdict;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,12 +16,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
-import io.slicewatch.engine.Verdict;
 
 /**
- * A release with one more level, built from today's sources in the way that {@code docs/upgrading.md}
- * prescribes. That level changes the message that carries a log's entries, the format of checkpoints,
- * and the text of every verdict.
+ * A release with one more level, built from today's sources in the way that {@code
+ * docs/upgrading.md} prescribes. That level changes the message that carries a log's entries, the
+ * format of checkpoints, and the text of every verdict.
  */
 final class NextRelease {
   static final int LEVEL = Release.highestLevel() + 1;
@@ -52,7 +53,9 @@ final class NextRelease {
   private void changeAMessage() throws IOException {
     String send = "void send(int node, LogMessage message) {";
     edit("log/LogSite", "final class LogSite", "public final class LogSite");
-    edit("log/LogSite", send,
+    edit(
+        "log/LogSite",
+        send,
         """
         public record Extend(byte[] entry, long offset, long uncommitted, long epoch)
             implements io.slicewatch.cluster.runtime.Message {}
@@ -64,22 +67,30 @@ final class NextRelease {
                 new Extend(old.entry(), old.offset(), old.offset() - old.committed(), old.epoch()));
             return;
           }
-        """.formatted(send, LEVEL));
+        """
+            .formatted(send, LEVEL));
     String receive = "case LogMessage own ->";
-    edit("log/LogActor", receive,
+    edit(
+        "log/LogActor",
+        receive,
         """
         case LogSite.Extend(byte[] entry, long offset, long uncommitted, long of) -> {
           System.out.println("%s");
           receive(from.node(), new LogMessage.Append(of, offset, offset - uncommitted, entry));
         }
         %s
-        """.formatted(NEW_MESSAGE, receive));
+        """
+            .formatted(NEW_MESSAGE, receive));
   }
 
   private void changeAStoredFormat() throws IOException {
-    edit("shard/Checker", "StateHeader.VERSION",
+    edit(
+        "shard/Checker",
+        "StateHeader.VERSION",
         "home.map().level() >= %d ? %d : StateHeader.VERSION".formatted(LEVEL, CHECKPOINT_FORMAT));
-    edit("shard/StateReader", "if (read.version()",
+    edit(
+        "shard/StateReader",
+        "if (read.version()",
         "if (read.version() != %d && read.version()".formatted(CHECKPOINT_FORMAT));
   }
 
@@ -89,30 +100,42 @@ final class NextRelease {
             .map(component -> "verdict." + component.getName() + "()")
             .collect(Collectors.joining(", "))
             .replace("message()", "message() + \"" + VERDICT_SUFFIX + "\"");
-    edit("shard/Home", "publisher.publish(",
+    edit(
+        "shard/Home",
+        "publisher.publish(",
         """
         if (map.levelAt(verdict.timeNs()) >= %d) {
           verdict = new Verdict(%s);
         }
         publisher.publish(
-        """.formatted(LEVEL, components));
+        """
+            .formatted(LEVEL, components));
   }
 
   private void edit(String type, String old, String replacement) throws IOException {
     String file = PACKAGE + type + ".java";
-    String source = edited.getOrDefault(file, Files.readString(Path.of("../cluster/src/main/java", file)));
+    String source =
+        edited.getOrDefault(file, Files.readString(Path.of("../cluster/src/main/java", file)));
     assertThat(source).as("the place of an edit in %s", type).contains(old);
     edited.put(file, source.replace(old, replacement));
   }
 
   private void compile(Path folder) throws IOException {
-    List<String> words = new ArrayList<>(List.of("-proc:none", "-d", folder.toString(), "-cp", System.getProperty("java.class.path")));
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                "-proc:none",
+                "-d",
+                folder.toString(),
+                "-cp",
+                System.getProperty("java.class.path")));
     for (Map.Entry<String, String> file : edited.entrySet()) {
       write(folder, file.getKey(), file.getValue());
       words.add(folder.resolve(file.getKey()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    int status = ToolProvider.getSystemJavaCompiler().run(null, null, errors, words.toArray(String[]::new));
+    int status =
+        ToolProvider.getSystemJavaCompiler().run(null, null, errors, words.toArray(String[]::new));
     assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
   }
 

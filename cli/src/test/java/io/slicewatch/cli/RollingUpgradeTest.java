@@ -4,6 +4,7 @@ import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.shard.StateHeader;
 import java.io.DataInputStream;
@@ -30,14 +31,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Takes node processes to the {@link NextRelease}, one at a time, while every event is a violation. */
+/**
+ * Takes node processes to the {@link NextRelease}, one at a time, while every event is a violation.
+ */
 class RollingUpgradeTest {
   private static final int NODES = 3;
   private static final String RULES =
       "event ping(id: key) rule pings per id { state start { on ping fail \"ping\" } }";
 
   private final int port = LocalCluster.freePorts(NODES + 1);
-  private final List<String> endpoints = IntStream.range(0, NODES).mapToObj(node -> "127.0.0.1:" + (port + node)).toList();
+  private final List<String> endpoints =
+      IntStream.range(0, NODES).mapToObj(node -> "127.0.0.1:" + (port + node)).toList();
   private final ClusterClient client = new ClusterClient(endpoints, null);
   private final List<Process> nodes = new ArrayList<>();
   private final AtomicInteger posted = new AtomicInteger();
@@ -58,9 +62,14 @@ class RollingUpgradeTest {
       nodes.add(start(node, false, node == 0 ? "--init" : "--join=" + endpoints.getFirst()));
     }
     NextRelease.buildInto(folder.resolve("next"));
-    eventually(client::status, status -> status.path("nodes").findValues("pid").size() == NODES && status.path("ready").asBoolean());
+    eventually(
+        client::status,
+        status ->
+            status.path("nodes").findValues("pid").size() == NODES
+                && status.path("ready").asBoolean());
     run("rules", "apply", Files.writeString(folder.resolve("a.rules"), RULES).toString()).outIfOk();
-    CompletableFuture<Void> load = CompletableFuture.runAsync(this::post, Thread::startVirtualThread);
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(this::post, Thread::startVirtualThread);
 
     restart(0, true);
     restart(1, true);
@@ -83,13 +92,19 @@ class RollingUpgradeTest {
 
     assertThat(logs()).contains(NextRelease.NEW_MESSAGE);
     assertThat(nodes).allMatch(Process::isAlive);
-    List<JsonNode> all = eventually(() -> verdicts(client, ""), found -> found.size() >= posted.get());
-    List<JsonNode> byTime = all.stream().sorted(Comparator.comparing(each -> Instant.parse(each.path("time").asString()))).toList();
+    List<JsonNode> all =
+        eventually(() -> verdicts(client, ""), found -> found.size() >= posted.get());
+    List<JsonNode> byTime =
+        all.stream()
+            .sorted(Comparator.comparing(each -> Instant.parse(each.path("time").asString())))
+            .toList();
     assertThat(byTime.stream().map(Processes::kindAndKey))
-        .containsExactlyElementsOf(IntStream.range(0, posted.get()).mapToObj(i -> "violation p" + i).toList());
+        .containsExactlyElementsOf(
+            IntStream.range(0, posted.get()).mapToObj(i -> "violation p" + i).toList());
     List<String> messages = byTime.stream().map(each -> each.path("message").asString()).toList();
     assertThat(messages).isSorted();
-    assertThat(messages.indexOf("ping" + NextRelease.VERDICT_SUFFIX)).isBetween(postedBefore, postedAfter);
+    assertThat(messages.indexOf("ping" + NextRelease.VERDICT_SUFFIX))
+        .isBetween(postedBefore, postedAfter);
   }
 
   private void assertTheOlderReleaseIsRefused() throws IOException {
@@ -124,7 +139,9 @@ class RollingUpgradeTest {
 
   private void end(int node) {
     ClusterClient own = new ClusterClient(List.of(endpoints.get(node)), null);
-    eventually(() -> own.call("GET", "/v1/nodes/can-stop", null), answer -> answer.path("safe").asBoolean());
+    eventually(
+        () -> own.call("GET", "/v1/nodes/can-stop", null),
+        answer -> answer.path("safe").asBoolean());
     nodes.get(node).destroy();
     nodes.get(node).onExit().join();
   }
@@ -135,7 +152,13 @@ class RollingUpgradeTest {
     if (isNext) {
       words.set(classPath, folder.resolve("next") + File.pathSeparator + words.get(classPath));
     }
-    words.addAll(List.of("node", "--data=" + folder.resolve("node-" + node), "--port=" + (port + node), "--cores=1", "--memory=1g"));
+    words.addAll(
+        List.of(
+            "node",
+            "--data=" + folder.resolve("node-" + node),
+            "--port=" + (port + node),
+            "--cores=1",
+            "--memory=1g"));
     words.addAll(List.of(how));
     return new ProcessBuilder(words)
         .redirectErrorStream(true)

@@ -129,7 +129,11 @@ public final class Node {
     if (guard != null) {
       guard.revoke(membership.revokedTokens());
     }
-    Member self = settings.asMember(membership.node(), folder.path()).withFolder(folderId).with(Member.Abilities.own(port.maxSources()));
+    Member self =
+        settings
+            .asMember(membership.node(), folder.path())
+            .withFolder(folderId)
+            .with(Member.Abilities.own(port.maxSources()));
     FileDisk disk = new FileDisk(folder.state(), Fatal::stop);
     NodeRuntime runtime = new NodeRuntime(membership.clusterId(), self, disk, guard, Fatal::stop);
     if (entry.seedsAreCurrent()) {

@@ -231,8 +231,8 @@ class SourceMovesTest {
   void sourcesThatShareConnectionsMoveBothWaysAtOnce() {
     Rig rig = new Rig(1);
     // A node that has heard of only one open lane would send every source there.
-rig.world.runFor(Duration.ofMillis(100));
-EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    rig.world.runFor(Duration.ofMillis(100));
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
     EmitterHost host = new EmitterHost(rig.world, rig.world.addHost(100), rig.cluster.endpoints());
     List<Emitter> emitters =
         IntStream.range(0, 30)
@@ -240,7 +240,7 @@ EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
             .toList();
     rig.world.runFor(Duration.ofSeconds(1));
     List<String> onFirst = rig.namesOn(0);
-assertThat(onFirst).hasSizeBetween(1, emitters.size() - 1);
+    assertThat(onFirst).hasSizeBetween(1, emitters.size() - 1);
 
     rig.shed(0, 1);
     rig.shed(1, 1);

@@ -54,25 +54,21 @@ final class Changes {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
-<<<<<<< HEAD
-    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh(), map.level());
-  }
-
-  /** Starts a change that raises the cluster's level. */
-  static ClusterMap raiseLevel(ClusterMap map, int level) {
-    Change last = map.inForce();
-    return begin(map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
-=======
     ClusterMap slimmed = FileHistory.trim(slim(map));
     return withRevision(
-        begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh()),
+        begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh(), map.level()),
         request.revision());
   }
 
   /** Says who asked for the change that has just been started. */
   static ClusterMap withRevision(ClusterMap map, Revision revision) {
     return map.with(map.changes().getLast().with(revision));
->>>>>>> work
+  }
+
+  /** Starts a change that raises the cluster's level. */
+  static ClusterMap raiseLevel(ClusterMap map, int level) {
+    Change last = map.inForce();
+    return begin(map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
   }
 
   /** Starts a change that adds lanes. */
@@ -133,12 +129,8 @@ final class Changes {
             Set.of(),
             false,
             true,
-<<<<<<< HEAD
-            true, level);
-=======
             true,
-            null);
->>>>>>> work
+            null, level);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

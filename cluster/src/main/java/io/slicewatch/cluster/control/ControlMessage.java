@@ -87,11 +87,11 @@ public sealed interface ControlMessage extends Message {
   record Ping(long round, boolean doubts) implements ControlMessage {}
 
   /**
- * The answer to {@link Ping}.
- *
- * @param wasHeldUp whether the sender has just had to wait for a core
- */
-record Pong(long round, boolean wasHeldUp) implements ControlMessage {}
+   * The answer to {@link Ping}.
+   *
+   * @param wasHeldUp whether the sender has just had to wait for a core
+   */
+  record Pong(long round, boolean wasHeldUp) implements ControlMessage {}
 
   /** From an actor to its own agent: it has had no answer from another node for seconds. */
   record Unheard(int node) implements ControlMessage {}

@@ -154,7 +154,8 @@ public sealed interface Request extends Message {
   record OverrideVoters(List<Integer> gone) implements Request {}
 
   /**
-   * Raises the cluster to the level of its nodes' release, after which no older release can run it. Answered with {@link Reply.Done} once that is in force.
+   * Raises the cluster to the level of its nodes' release, after which no older release can run it.
+   * Answered with {@link Reply.Done} once that is in force.
    */
   record FinalizeUpgrade() implements Request {}
 

@@ -116,8 +116,9 @@ final class Requests {
       case Request.Join join -> join(map, join);
       case Request.ChangeRules rules -> changeRules(map, rules);
       case Request.SuspendRules rules -> Changes.isPending(map) ? null : suspend(map, rules);
-      case Request.FinalizeUpgrade _ -> Changes.isPending(map) || !liveness.hasListened() ? null : finalizeUpgrade(map);
-case Request.Drain drain -> drain(map, drain);
+      case Request.FinalizeUpgrade _ ->
+          Changes.isPending(map) || !liveness.hasListened() ? null : finalizeUpgrade(map);
+      case Request.Drain drain -> drain(map, drain);
       case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
       case Request.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
       case Request.Succeed restore -> succeed(map, restore);
@@ -179,13 +180,19 @@ case Request.Drain drain -> drain(map, drain);
 
   /** A node that is not heard may be on its way back to the older release. */
   private @Nullable Reply finalizeUpgrade(ClusterMap map) {
-    int level = map.members().stream().mapToInt(node -> node.abilities().level()).max().orElseThrow();
+    int level =
+        map.members().stream().mapToInt(node -> node.abilities().level()).max().orElseThrow();
     if (level <= map.level()) {
-      return new Reply.Done("the cluster is at level " + map.level() + ", the highest that its nodes support");
+      return new Reply.Done(
+          "the cluster is at level " + map.level() + ", the highest that its nodes support");
     }
     List<Integer> ids = map.members().stream().map(Member::id).toList();
     List<Integer> silent = ids.stream().filter(node -> !liveness.heardLately(node)).toList();
-    List<Integer> older = map.members().stream().filter(node -> node.abilities().level() < level).map(Member::id).toList();
+    List<Integer> older =
+        map.members().stream()
+            .filter(node -> node.abilities().level() < level)
+            .map(Member::id)
+            .toList();
     if (!silent.isEmpty()) {
       return refuse("nothing was finalized: first start or drain " + Waits.nodes(silent));
     } else if (!older.isEmpty()) {

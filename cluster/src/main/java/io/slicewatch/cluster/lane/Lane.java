@@ -84,10 +84,10 @@ public final class Lane implements LogOwner {
   @Override
   public boolean prepareHandOver() {
     if (primary == null) {
-return true;
-}
-primary.standbys().prepareMove();
-return primary.standbys().isComplete();
+      return true;
+    }
+    primary.standbys().prepareMove();
+    return primary.standbys().isComplete();
   }
 
   @Override

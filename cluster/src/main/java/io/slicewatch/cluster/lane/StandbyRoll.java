@@ -12,7 +12,9 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Tells a lane's connections where its backup is, and counts those that stand by there. All soon learn the address, which they call if the primary fails. An invitation to connect at once costs the backup a handshake and an open file, so those go out a few at a time, while it has room.
+ * Tells a lane's connections where its backup is, and counts those that stand by there. All soon
+ * learn the address, which they call if the primary fails. An invitation to connect at once costs
+ * the backup a handshake and an open file, so those go out a few at a time, while it has room.
  */
 final class StandbyRoll {
   private static final long NS_BETWEEN_INVITATIONS = 2_000_000;
@@ -23,26 +25,26 @@ final class StandbyRoll {
   private static final int PARTS_OF_ROOM = 16;
 
   /** After a failover, sources and shards are first left to catch up. */
-private static final long FIRST_INVITATION_NS = 3_000_000_000L;
+  private static final long FIRST_INVITATION_NS = 3_000_000_000L;
 
   /** Beyond twice the time that invitations take. The backup may be full, or out of their reach. */
   private static final long PATIENCE_NS = 4_000_000_000L;
 
   private final Context context;
   private final int lane;
-private final Log log;
+  private final Log log;
   private final Set<Client> willing = new LinkedHashSet<>();
   private final Set<Client> parked = new LinkedHashSet<>();
   private final SequencedSet<Client> untold = new LinkedHashSet<>();
   private final SequencedSet<Client> uninvited = new LinkedHashSet<>();
-private boolean isMoveDue;
-private String backup = "";
+  private boolean isMoveDue;
+  private String backup = "";
   private long epoch = Segment.FOUNDING;
   private long changedNs;
   private long invitedNs;
 
   StandbyRoll(Context context, ClusterMap map, int lane, Log log) {
-this.log = log;
+    this.log = log;
     this.context = context;
     this.lane = lane;
     this.changedNs = context.monotonicNs();
@@ -74,8 +76,10 @@ this.log = log;
     }
     if (!address.isEmpty() && address.equals(backup)) {
       parked.add(client);
-uninvited.remove(client); } else { parked.remove(client);
-uninvited.add(client);
+      uninvited.remove(client);
+    } else {
+      parked.remove(client);
+      uninvited.add(client);
     }
   }
 
@@ -83,7 +87,7 @@ uninvited.add(client);
     willing.remove(client);
     parked.remove(client);
     untold.remove(client);
-uninvited.remove(client);
+    uninvited.remove(client);
   }
 
   /** The backup is about to take over, and must find room for every source anyway. */
@@ -102,7 +106,10 @@ uninvited.remove(client);
       long turns = Math.min((nowNs - invitedNs) / NS_BETWEEN_INVITATIONS, MOST_INVITATIONS_AT_ONCE);
       invitedNs = nowNs;
       boolean ignoresRoom = isMoveDue && !isComplete();
-      tell(uninvited, ignoresRoom ? turns : Math.min(turns, Math.ceilDiv(log.standbyRoom(), PARTS_OF_ROOM)), true);
+      tell(
+          uninvited,
+          ignoresRoom ? turns : Math.min(turns, Math.ceilDiv(log.standbyRoom(), PARTS_OF_ROOM)),
+          true);
     }
   }
 

@@ -109,6 +109,13 @@ final class Backup extends Replica {
 
   private void report() {
     long freeBytes = site.roomBytes();
-    tell(new Synced(epoch, copy.synced(), copy.syncTicks(), freeBytes, site.context().standbyRoom(), watch.hearsPeer()));
+    tell(
+        new Synced(
+            epoch,
+            copy.synced(),
+            copy.syncTicks(),
+            freeBytes,
+            site.context().standbyRoom(),
+            watch.hearsPeer()));
   }
 }

@@ -22,7 +22,8 @@ public sealed interface LogMessage extends Message {
   record SaveHead(long epoch, Head head) implements InSegment {}
 
   /** Backup to primary, after every sync and on every tick. */
-  record Synced(long epoch, long end, int syncTicks, long freeBytes, int standbyRoom, boolean hearsYou)
+  record Synced(
+      long epoch, long end, int syncTicks, long freeBytes, int standbyRoom, boolean hearsYou)
       implements InSegment {}
 
   /** Backup to primary: the entries from this offset on were lost on the way. */

@@ -36,7 +36,10 @@ public interface LogOwner {
     return false;
   }
 
-  /** Readies its clients for the backup to take over, and tells whether they are. It must not say no for ever. */
+  /**
+   * Readies its clients for the backup to take over, and tells whether they are. It must not say no
+   * for ever.
+   */
   default boolean prepareHandOver() {
     return true;
   }

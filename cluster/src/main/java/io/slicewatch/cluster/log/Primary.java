@@ -31,7 +31,7 @@ final class Primary extends Replica implements Log {
   private long backupSynced;
   private long backupFreeBytes = Long.MAX_VALUE;
   private int standbyRoom;
-private long bytesSinceHead;
+  private long bytesSinceHead;
   private int ticksSinceResend = RESEND_EVERY_TICKS;
   private boolean leading = true;
 
@@ -108,11 +108,11 @@ private long bytesSinceHead;
 
   @Override
   public int standbyRoom() {
-return isInTouch() ? standbyRoom : 0;
-}
+    return isInTouch() ? standbyRoom : 0;
+  }
 
-@Override
-public boolean isInTouch() {
+  @Override
+  public boolean isInTouch() {
     return !fenced && watch.hearsPeer();
   }
 
@@ -155,7 +155,7 @@ public boolean isInTouch() {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
       backupFreeBytes = synced.freeBytes();
-standbyRoom = synced.standbyRoom();
+      standbyRoom = synced.standbyRoom();
       disks.backupTakes(synced.syncTicks());
       commit();
     } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {

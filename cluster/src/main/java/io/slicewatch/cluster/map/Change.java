@@ -25,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
-<<<<<<< HEAD
- * @param level the cluster's {@linkplain Release level} from this change on
-=======
  * @param revision null if the cluster made this change by itself, or an earlier release stored it
->>>>>>> work
+ * @param level the cluster's {@linkplain Release level} from this change on
  */
 public record Change(
     int number,
@@ -44,11 +41,7 @@ public record Change(
     boolean inForce,
     boolean adjusts,
     boolean placesByOwnKey,
-<<<<<<< HEAD
- int level) {
-=======
-    @Nullable Revision revision) {
->>>>>>> work
+    @Nullable Revision revision, int level) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -79,12 +72,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         true,
-<<<<<<< HEAD
-        true, Release.highestLevel());
-=======
         true,
-        null);
->>>>>>> work
+        null, Release.highestLevel());
   }
 
   /** The size of some rule files. */
@@ -113,12 +102,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         adjusts,
-<<<<<<< HEAD
-        placesByOwnKey, level);
-=======
         placesByOwnKey,
-        newRevision);
->>>>>>> work
+        newRevision, level);
   }
 
   public Change decidedAt(long timeNs) {
@@ -134,12 +119,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         typesBefore,
         inForce,
         adjusts,
-<<<<<<< HEAD
-        placesByOwnKey, level);
-=======
         placesByOwnKey,
-        revision);
->>>>>>> work
+        revision, level);
   }
 
   public Change putInForce(Set<String> types) {
@@ -155,11 +136,7 @@ level = Math.max(level, Release.FIRST_LEVEL);
         types,
         true,
         adjusts,
-<<<<<<< HEAD
-        placesByOwnKey, level);
-=======
         placesByOwnKey,
-        revision);
->>>>>>> work
+        revision, level);
   }
 }

@@ -130,7 +130,10 @@ public record ClusterMap(
     return inForce().level();
   }
 
-  /** The level at which to judge an event time, so that twins and replays agree. It is final for any time that a shard with this map can reach. */
+  /**
+   * The level at which to judge an event time, so that twins and replays agree. It is final for any
+   * time that a shard with this map can reach.
+   */
   public int levelAt(long timeNs) {
     return changes.reversed().stream()
         .filter(change -> change.inForce() && change.effectiveNs() <= timeNs)

@@ -30,9 +30,9 @@ public record Member(
     boolean draining,
     boolean shunned,
     Fitness fitness,
- Abilities abilities) {
+    Abilities abilities) {
 
- public static final long NO_BOOT = 0;
+  public static final long NO_BOOT = 0;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
@@ -70,13 +70,25 @@ public record Member(
   public Member {
     zone = Objects.requireNonNullElse(zone, "");
     fitness = Objects.requireNonNullElse(fitness, Fitness.FIT);
-abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
+    abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
   }
 
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
     return new Member(
-        id, endpoint, machine, "", cores, memoryBytes, 0, NO_BOOT, true, false, false, Fitness.FIT, Abilities.UNKNOWN);
+        id,
+        endpoint,
+        machine,
+        "",
+        cores,
+        memoryBytes,
+        0,
+        NO_BOOT,
+        true,
+        false,
+        false,
+        Fitness.FIT,
+        Abilities.UNKNOWN);
   }
 
   public Member withState(boolean isUp, boolean isDraining) {
@@ -108,7 +120,9 @@ abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
         bootId,
         isUp,
         isDraining,
-        isShunned, fit, abilities);
+        isShunned,
+        fit,
+        abilities);
   }
 
   public Member withBoot(long newBootId) {
@@ -142,11 +156,14 @@ abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
         folder,
         boot,
         up,
-        draining, shunned, fitness, able);
-}
+        draining,
+        shunned,
+        fitness,
+        able);
+  }
 
-/**
- * A new folder takes a member's ID only at its address, and a member moves only with its folder.
+  /**
+   * A new folder takes a member's ID only at its address, and a member moves only with its folder.
    */
   public boolean hasReplaced(Member other) {
     return hasOtherFolderThan(other) && !endpoint.equals(other.endpoint);

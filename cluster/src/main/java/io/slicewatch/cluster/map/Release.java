@@ -1,19 +1,20 @@
 package io.slicewatch.cluster.map;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This build, and the levels that it supports.
  *
  * <p>A cluster has one level, which fixes what its nodes send and store and what its rules mean. A
  * release that changes any of those adds a level, and does the new thing only at that level. So it
- * can run beside the release before it, and give way to it again, until an operator raises the level. The steps
- * for such a change are in {@code docs/upgrading.md}.
+ * can run beside the release before it, and give way to it again, until an operator raises the
+ * level. The steps for such a change are in {@code docs/upgrading.md}.
  */
 public final class Release {
   /** The level of a cluster whose map names none. */
@@ -52,14 +53,19 @@ public final class Release {
   public static @Nullable String whyUnsupported(ClusterMap map, int lowest, int highest) {
     int coming = map.changes().getLast().level();
     if (coming > highest) {
-      return "the cluster has been upgraded to level %d, and this node's release supports only level %d. Run the newer release".formatted(coming, highest);
+      return "the cluster has been upgraded to level %d, and this node's release supports only level %d. Run the newer release"
+          .formatted(coming, highest);
     }
     return map.level() < lowest
-        ? "the cluster is at level %d, and this node's release needs level %d. First upgrade to the release between, and finalize that".formatted(map.level(), lowest)
+        ? "the cluster is at level %d, and this node's release needs level %d. First upgrade to the release between, and finalize that"
+            .formatted(map.level(), lowest)
         : null;
   }
 
-  /** Call this before a map is stored, voted for or acted on: this release may have read only part of it. */
+  /**
+   * Call this before a map is stored, voted for or acted on: this release may have read only part
+   * of it.
+   */
   public static void requireSupportFor(ClusterMap map) {
     String why = whyUnsupported(map, LOWEST_LEVEL, HIGHEST_LEVEL);
     if (why != null) {
@@ -75,6 +81,7 @@ public final class Release {
       throw new UncheckedIOException(e);
     }
     String commit = build.getProperty("commit", "");
-    return build.getProperty("version") + (commit.matches("[0-9a-f]+(-dirty)?") ? "+" + commit : "");
+    return build.getProperty("version")
+        + (commit.matches("[0-9a-f]+(-dirty)?") ? "+" + commit : "");
   }
 }

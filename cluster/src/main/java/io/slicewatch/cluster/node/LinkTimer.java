@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.control.ControlMessage.Pong;
 import io.slicewatch.cluster.control.ControlMessage.Ping;
+import io.slicewatch.cluster.control.ControlMessage.Pong;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that loses packets, or keeps stalling, looks to itself just as if its partner did. But
  * all of its links are late, and only one of its partner's. A node takes the blame only if its
  * answers are late again and again, so one long pause, which is a failover's business, condemns
- * nobody. Nor do short waits for a core, at either end: they hardly delay an alert, and to move a busy node's logs would only make the next node as busy.
+ * nobody. Nor do short waits for a core, at either end: they hardly delay an alert, and to move a
+ * busy node's logs would only make the next node as busy.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
   private static final int ROUNDS_OF_A_DOUBT = 100;
   private static final int ROUNDS_OF_A_STALL = 4;
-private static final int BYSTANDERS = 3;
+  private static final int BYSTANDERS = 3;
   private static final int MOST_DOUBTED = 8;
 
   /** A longer round shows that the process was held up. */
@@ -54,9 +55,9 @@ private static final int BYSTANDERS = 3;
     long lapsed;
 
     /** Those lapses that no short wait for a core explains. */
-long faults;
+    long faults;
 
-int rounds;
+    int rounds;
     boolean isAnswered = true;
 
     /** For how many more rounds this node doubts the other, and the other this one. */
@@ -93,7 +94,7 @@ int rounds;
   private final long startNs;
   private long round;
   private long lastHeldUpRound = -1;
-private boolean hasFinding;
+  private boolean hasFinding;
   private long tickedNs;
 
   LinkTimer(Context context, Supplier<@Nullable ClusterMap> map, Runnable onFinding) {
@@ -130,16 +131,18 @@ private boolean hasFinding;
   }
 
   private boolean wasHeldUpSince(long earlierRound) {
-    return timer != null && (lastHeldUpRound >= earlierRound || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS);
+    return timer != null
+        && (lastHeldUpRound >= earlierRound
+            || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS);
   }
 
   void answered(int node, Pong pong) {
     Link link = links.get(node);
     if (link != null) {
       boolean isLate = pong.round() != round;
-link.isAnswered |= !isLate;
-link.lapsed |= isLate ? 1 : 0;
-link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 : 0;
+      link.isAnswered |= !isLate;
+      link.lapsed |= isLate ? 1 : 0;
+      link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 : 0;
     }
   }
 
@@ -185,12 +188,12 @@ link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 
     long nowNs = context.monotonicNs();
     boolean hasStalled = nowNs - tickedNs > ROUNDS_OF_A_STALL * ROUND_NS;
     lastHeldUpRound = nowNs - tickedNs > LONGEST_PROMPT_ROUND_NS ? round : lastHeldUpRound;
-tickedNs = nowNs;
+    tickedNs = nowNs;
     for (Link link : links.values()) {
       // A node that stood still was late to everyone, though its own pings may not show it.
       link.lapsed = (link.lapsed | (hasStalled ? 1 : 0)) << 1 & WINDOW;
       link.faults = (link.faults | (hasStalled ? 1 : 0)) << 1 & WINDOW;
-link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
+      link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
       link.rounds++;
       link.isAnswered = false;
       link.doubtsFor = Math.max(0, link.doubtsFor - 1);

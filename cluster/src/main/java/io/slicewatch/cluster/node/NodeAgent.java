@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -32,6 +31,7 @@ import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
@@ -108,7 +108,11 @@ public final class NodeAgent implements Actor {
     long bootId = context.random().nextLong(1, Long.MAX_VALUE);
     this.context = context;
     this.config = config;
-    this.self = config.self().withBoot(bootId).with(Member.Abilities.own(config.self().abilities().maxSources()));
+    this.self =
+        config
+            .self()
+            .withBoot(bootId)
+            .with(Member.Abilities.own(config.self().abilities().maxSources()));
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs, context::uptime);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
@@ -329,7 +333,7 @@ public final class NodeAgent implements Actor {
     }
     if (map == null || next.version() > map.version()) {
       Release.requireSupportFor(next);
-map = next;
+      map = next;
       peers.learn(next, next.ancestry());
       context.send(controller(), new Learned(next));
       Member listed = next.member(self.id());

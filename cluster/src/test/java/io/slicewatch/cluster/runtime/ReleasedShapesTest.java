@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -15,8 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Nodes of two releases run side by side in an upgrade, so what the last release sends must keep its
- * shape. That includes the map. {@code -DfreezeShapes} records today's, for a new release.
+ * Nodes of two releases run side by side in an upgrade, so what the last release sends must keep
+ * its shape. That includes the map. {@code -DfreezeShapes} records today's, for a new release.
  */
 class ReleasedShapesTest {
   private static final Path RELEASED = Path.of("src/test/resources/released-shapes.txt");
@@ -47,9 +48,10 @@ class ReleasedShapesTest {
       shapes.add(nameOf(plain) + Arrays.toString(plain.getEnumConstants()));
     } else if (type instanceof Class<?> plain && plain.isRecord()) {
       RecordComponent[] parts = plain.getRecordComponents();
-      String shape = Stream.of(parts)
-          .map(part -> nameOf(part.getGenericType()) + " " + part.getName())
-          .collect(Collectors.joining(", ", nameOf(plain) + "(", ")"));
+      String shape =
+          Stream.of(parts)
+              .map(part -> nameOf(part.getGenericType()) + " " + part.getName())
+              .collect(Collectors.joining(", ", nameOf(plain) + "(", ")"));
       if (shapes.add(shape)) {
         Stream.of(parts).forEach(part -> describe(part.getGenericType(), shapes));
       }

@@ -243,7 +243,8 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void doubtPrimary() {
-    if (platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
+    if (platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS
+        || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
   }
@@ -299,8 +300,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean awaitsPromotion() {
-    return standby.leadsTo(address)
-        && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
+    return standby.leadsTo(address) && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
   }
 
   /**

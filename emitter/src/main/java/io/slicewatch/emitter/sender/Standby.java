@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps an idle connection to a lane's backup, which says on it when it has become the primary.
  *
  * <p>A failover then needs no search and no handshake. With thousands of sources, those take
- * several times as long as all the rest. If the backup has no room to spare, the connection is made when the primary seems to fail, while the backup is still making sure of that.
+ * several times as long as all the rest. If the backup has no room to spare, the connection is made
+ * when the primary seems to fail, while the backup is still making sure of that.
  */
 final class Standby {
   /** Firewalls forget an idle connection, some after only a minute. */
@@ -16,7 +17,7 @@ final class Standby {
 
   private static final long URGENT_RETRY_NS = 1_000_000_000L;
 
-// A backup that has no room refuses, and each try costs it a handshake.
+  // A backup that has no room refuses, and each try costs it a handshake.
   private static final long FIRST_RETRY_NS = 5_000_000_000L;
   private static final long LONGEST_RETRY_NS = 320_000_000_000L;
 
@@ -35,8 +36,8 @@ final class Standby {
   private State state = State.NONE;
   private String address = "";
   private boolean isInvited;
-private boolean awaitsAnswer;
-private long dialledNs;
+  private boolean awaitsAnswer;
+  private long dialledNs;
   private long retryNs;
   private long dueNs;
 
@@ -44,7 +45,7 @@ private long dialledNs;
     this.sender = sender;
     this.lane = lane;
     this.owner = owner;
-this.dialledNs = sender.nowNs() - URGENT_RETRY_NS;
+    this.dialledNs = sender.nowNs() - URGENT_RETRY_NS;
   }
 
   /** Returns the address of the backup that holds the connection, or an empty string. */
@@ -76,7 +77,9 @@ this.dialledNs = sender.nowNs() - URGENT_RETRY_NS;
       dial();
     }
     return socket != null
-        && (state != State.DIALLING || socket.isTaken() || sender.nowNs() - dialledNs < Protocol.PERIOD_NS);
+        && (state != State.DIALLING
+            || socket.isTaken()
+            || sender.nowNs() - dialledNs < Protocol.PERIOD_NS);
   }
 
   void tick() {
@@ -108,14 +111,14 @@ this.dialledNs = sender.nowNs() - URGENT_RETRY_NS;
   void end() {
     close();
     address = "";
-isInvited = false;
+    isInvited = false;
   }
 
   private void dial() {
     socket = new SideConnection(sender.platform(), address, Protocol.standbyFor(lane), this::heard);
     socket.onEnd(this::retryLater);
     state = State.DIALLING;
-dialledNs = sender.nowNs();
+    dialledNs = sender.nowNs();
     expectAnswer();
   }
 
@@ -151,8 +154,8 @@ dialledNs = sender.nowNs();
     dueNs = sender.nowNs() + retryNs + sender.randomBelow(retryNs);
     retryNs = Math.min(4 * retryNs, LONGEST_RETRY_NS);
     if (wasParked) {
-// The backup may have needed the room. The primary says when it has some again.
-isInvited = false;
+      // The backup may have needed the room. The primary says when it has some again.
+      isInvited = false;
       owner.reportStandby();
     }
   }

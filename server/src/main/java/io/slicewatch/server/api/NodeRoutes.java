@@ -1,9 +1,9 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -21,7 +21,9 @@ final class NodeRoutes {
       @Nullable String machine,
       int cores,
       long memoryBytes,
-      @Nullable String cluster, @Nullable Integer lowestLevel, @Nullable Integer highestLevel) {}
+      @Nullable String cluster,
+      @Nullable Integer lowestLevel,
+      @Nullable Integer highestLevel) {}
 
   record Joined(String cluster, int node, Map<Integer, String> seeds) {}
 
@@ -47,7 +49,7 @@ final class NodeRoutes {
             "/v1/nodes/can-stop",
             call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
         Route.admin("/v1/upgrade/finalize", _ -> carryOut(new Request.FinalizeUpgrade())),
-Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
+        Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
         Route.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
         Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
@@ -65,7 +67,10 @@ Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
           "the joining node's state folder holds files of another cluster. Move it away, and start again");
     }
     ClusterMap map = cluster.view().map();
-    String unsupported = map == null || join.lowestLevel() == null || join.highestLevel() == null ? null : Release.whyUnsupported(map, join.lowestLevel(), join.highestLevel());
+    String unsupported =
+        map == null || join.lowestLevel() == null || join.highestLevel() == null
+            ? null
+            : Release.whyUnsupported(map, join.lowestLevel(), join.highestLevel());
     if (unsupported != null) {
       throw HttpFailure.badRequest(unsupported);
     }

@@ -46,7 +46,7 @@ record StatusReport(
     List<BlindRule> blindness,
     @Nullable String time,
     @Nullable Integer leader,
-@Nullable Integer level,
+    @Nullable Integer level,
     @Nullable Long lagMs,
     long accepted,
     int openSources,
@@ -71,8 +71,8 @@ record StatusReport(
       String endpoint,
       String machine,
       @Nullable String zone,
-@Nullable String release,
-@Nullable Integer highestLevel,
+      @Nullable String release,
+      @Nullable Integer highestLevel,
       boolean up,
       boolean draining,
       boolean voter,
@@ -129,7 +129,7 @@ record StatusReport(
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null
             : Integer.valueOf(controller.leader()),
-map.changes().isEmpty() ? null : Integer.valueOf(map.level()),
+        map.changes().isEmpty() ? null : Integer.valueOf(map.level()),
         survey.slowestCopy().map(survey::lagMs).orElse(null),
         sum(survey.lanes().values(), LaneStatus::accepted),
         (int) sum(survey.lanes().values(), LaneStatus::openSources),
@@ -204,13 +204,13 @@ map.changes().isEmpty() ? null : Integer.valueOf(map.level()),
             .toList();
     ProcessStatus process = survey.processes().get(member.id());
     boolean isHeardOf = member.abilities().level() > 0;
-return new NodeRow(
+    return new NodeRow(
         member.id(),
         member.endpoint(),
         member.machine(),
         member.zone().isEmpty() ? null : member.zone(),
-isHeardOf ? member.abilities().release() : null,
-isHeardOf ? Integer.valueOf(member.abilities().level()) : null,
+        isHeardOf ? member.abilities().release() : null,
+        isHeardOf ? Integer.valueOf(member.abilities().level()) : null,
         process != null,
         member.draining(),
         survey.map().voters().contains(member.id()),

@@ -1,12 +1,12 @@
 package io.slicewatch.server.net;
 
-import java.util.function.IntSupplier;
-import java.util.function.IntPredicate;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.wire.Protocol;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the actor that takes an emitter's connection. */

@@ -77,7 +77,7 @@ public final class Port implements AutoCloseable {
   public void serve(Services takers) {
     handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
-takers.listeners().standbyRoom = seats::standbyRoom;
+    takers.listeners().standbyRoom = seats::standbyRoom;
     server.config().setAutoRead(true);
   }
 
@@ -105,11 +105,11 @@ takers.listeners().standbyRoom = seats::standbyRoom;
   }
 
   /** How many connections to lanes the node can hold. */
-public int maxSources() {
-return seats.maxSources();
-}
+  public int maxSources() {
+    return seats.maxSources();
+  }
 
-public boolean turnsSourcesAway() {
+  public boolean turnsSourcesAway() {
     return seats.turnsSourcesAway();
   }
 

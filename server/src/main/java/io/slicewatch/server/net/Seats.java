@@ -17,18 +17,19 @@ import java.util.function.IntPredicate;
  * nothing, however many, keep nobody else out. Sources cannot have all of the clients' either, so a
  * node that they have filled still answers {@code status}, a node that joins, and the directory.
  *
- * <p>Standby connections are invited only into what nothing else needs, and are closed as others come. Those that come uninvited have lost their primary, so their lane's are closed last.
+ * <p>Standby connections are invited only into what nothing else needs, and are closed as others
+ * come. Those that come uninvited have lost their primary, so their lane's are closed last.
  */
 final class Seats {
   private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
 
   private static final long ARRIVING_NS = Duration.ofSeconds(3).toNanos();
 
-private final AtomicInteger taken = new AtomicInteger();
+  private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
   private final Map<Integer, Integer> standbys = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastStandbyNs = new ConcurrentHashMap<>();
-private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
+  private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
@@ -92,13 +93,18 @@ private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   }
 
   private int standbysOf(IntPredicate lanes) {
-    return standbys.entrySet().stream().mapToInt(lane -> lanes.test(lane.getKey()) ? lane.getValue() : 0).sum();
+    return standbys.entrySet().stream()
+        .mapToInt(lane -> lanes.test(lane.getKey()) ? lane.getValue() : 0)
+        .sum();
   }
 
-  /** Counts a connection as a standby until it closes, if there would be room for it as a source. */
+  /**
+   * Counts a connection as a standby until it closes, if there would be room for it as a source.
+   */
   boolean takeForStandby(Channel channel, int laneNumber, IntPredicate isPromoted) {
     lastStandbyNs.put(laneNumber, System.nanoTime());
-    boolean room = sources.get() + standbysOf(isPromoted.or(lane -> lane == laneNumber)) < maxSources;
+    boolean room =
+        sources.get() + standbysOf(isPromoted.or(lane -> lane == laneNumber)) < maxSources;
     if (room) {
       standbys.merge(laneNumber, 1, Integer::sum);
       Sockets.when(
@@ -119,7 +125,8 @@ private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   /** Whether a lane is among those that close a standby connection, when some must. */
   boolean givesWay(int laneNumber) {
     Long lastNs = lastStandbyNs.get(laneNumber);
-    return lastNs != null && (System.nanoTime() - lastNs > ARRIVING_NS || taken.get() > (maxSources + crowded) / 2);
+    return lastNs != null
+        && (System.nanoTime() - lastNs > ARRIVING_NS || taken.get() > (maxSources + crowded) / 2);
   }
 
   boolean needsStandbysClosed() {

@@ -16,7 +16,8 @@ public final class Fatal {
   private Fatal() {}
 
   public static void stop(String what, Throwable cause) {
-    if (cause instanceof NewerFormatException || cause instanceof Release.UnsupportedLevelException) {
+    if (cause instanceof NewerFormatException
+        || cause instanceof Release.UnsupportedLevelException) {
       refuse(String.valueOf(cause.getMessage()));
     }
     try {

@@ -231,11 +231,11 @@ final class ActorContext implements Context {
 
   @Override
   public int standbyRoom() {
-return runtime.listeners().standbyRoom();
-}
+    return runtime.listeners().standbyRoom();
+  }
 
-@Override
-public boolean keepsClientsWaiting() {
+  @Override
+  public boolean keepsClientsWaiting() {
     return runtime.listeners().keepClientsWaiting();
   }
 }

@@ -214,11 +214,11 @@ final class FakeContext implements Context {
 
   @Override
   public int standbyRoom() {
-return host.full ? 0 : Integer.MAX_VALUE;
-}
+    return host.full ? 0 : Integer.MAX_VALUE;
+  }
 
-@Override
-public boolean findsNoProcessAt(int node) {
+  @Override
+  public boolean findsNoProcessAt(int node) {
     Host other = world.findHost(node);
     return other != null
         && other.wasKilled

@@ -52,7 +52,9 @@ public final class Heirs {
 
   private boolean isMovable(LogChain lane) {
     List<Integer> pair = lane.candidates().subList(0, 2);
-    return pair.equals(lane.open().holders()) && pair.stream().allMatch(plan::isAvailable) && connections(lane) >= LEAST_OF_ROOM * roomOf(backup(lane));
+    return pair.equals(lane.open().holders())
+        && pair.stream().allMatch(plan::isAvailable)
+        && connections(lane) >= LEAST_OF_ROOM * roomOf(backup(lane));
   }
 
   private boolean relieveOverfull(List<LogChain> movable) {
@@ -99,10 +101,10 @@ public final class Heirs {
   }
 
   private int roomOf(int node) {
-return (int) (MOST_OF_ROOM * plan.member(node).abilities().maxSources());
-}
+    return (int) (MOST_OF_ROOM * plan.member(node).abilities().maxSources());
+  }
 
-private int servedBy(int node) {
+  private int servedBy(int node) {
     return served.getOrDefault(node, 0);
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.consensus;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -13,6 +12,7 @@ import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Seat;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -126,13 +126,13 @@ public final class Consensus {
   private void start(@Nullable ClusterMap founding, @Nullable ClusterMap lastLearned) {
     loaded = true;
     if (lastLearned != null) {
-Release.requireSupportFor(lastLearned);
+      Release.requireSupportFor(lastLearned);
       learn(lastLearned);
     }
     ClusterMap newest = newest();
     if (newest != null) {
       Release.requireSupportFor(newest);
-listener.stored(newest, ancestry());
+      listener.stored(newest, ancestry());
     } else if (founding != null) {
       adopt(founding);
     }
@@ -411,7 +411,7 @@ listener.stored(newest, ancestry());
 
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
   private void adopt(ClusterMap map) {
-Release.requireSupportFor(map);
+    Release.requireSupportFor(map);
     if (group == null) {
       lapses.forget();
     }
