@@ -255,10 +255,66 @@ class ErrorBoundTest {
   }
 
   @Test
-  void everyIntervalHoldsItsEventWhateverHappens() {
+  void aCrowdedLaneIsNotAskedForTheTime() {
+    host.lane.crowded = true;
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 20, 100);
+    host.lane.timesTold = 0;
+    emitEvery(emitter, 20, 1000);
+    assertThat(host.lane.timesTold).isZero();
+    assertThat(checked(host))
+        .hasSize(1100)
+        .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 3 * MS);
+  }
+
+  /** This host has no unslewed clock, so only the arrival of a frame can show the step. */
+  @ParameterizedTest
+  @ValueSource(ints = {-19, -4, 4, 19})
+  void aTentativeFrameFromAClockThatMovedIsSentAgain(int byMs) {
+    host.lane.crowded = true;
+    Emitter emitter = host.connect(SOURCE);
+    // A reading that contradicts the one before may take bounds back past a promise.
+    host.lane.only().jumped = byMs > 0;
+    for (int round = 0; round < 10; round++) {
+      emitEvery(emitter, 100, 31);
+      for (int ms = 0; ms < Math.abs(byMs); ms++) {
+        host.slewedNs += Integer.signum(byMs) * MS;
+        host.run(12);
+      }
+    }
+    assertThat(checked(host)).hasSize(310);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTentativeFrameThatWasLostGetsItsBoundsFromALaterReading(boolean dies) {
+    host.lane.crowded = true;
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 100, 30);
+    for (int acks = host.lane.acks; acks == host.lane.acks; ) {
+      host.run(10);
+    }
+    host.run(10);
+    host.silent.addAll(VirtualHost.NODES);
+    host.suspend(300);
+    emitEvery(emitter, 100, 12);
+    if (dies) {
+      host.killAndAdopt();
+    }
+    host.resetConnections();
+    host.silent.clear();
+    host.run(8000);
+    assertThat(checked(host)).hasSize(42);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyIntervalHoldsItsEventWhateverHappens(boolean crowded) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
       try {
-        runWithFaults(new VirtualHost(seed), new Random(seed));
+        VirtualHost faulty = new VirtualHost(seed);
+        faulty.lane.crowded = crowded;
+        runWithFaults(faulty, new Random(seed));
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }

@@ -16,6 +16,7 @@ import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -37,6 +38,10 @@ final class FakeLane {
       return untilNs + lateNs;
     }
 
+    Taken withBoundsOf(Taken other) {
+      return new Taken(text, timeNs, untilNs, other.earlyNs, other.lateNs, tagNs);
+    }
+
     Taken as(String other) {
       return new Taken(other, timeNs, untilNs, earlyNs, lateNs, tagNs);
     }
@@ -45,6 +50,7 @@ final class FakeLane {
   static final class Source {
     final SourceInfo info;
     final List<Taken> records = new ArrayList<>();
+    final BitSet tentative = new BitSet();
     long promiseNs;
     long refused;
     boolean jumped;
@@ -67,6 +73,7 @@ final class FakeLane {
   String primary;
   long version;
   boolean overloaded;
+  boolean crowded;
 
   /** Records that began more recently than this are held back. */
   long lagNs;
@@ -78,6 +85,7 @@ final class FakeLane {
 
   int dataFrames;
   int acks;
+  int timesTold;
 
   FakeLane(LongSupplier clock, List<String> nodes) {
     this.clock = clock;
@@ -120,10 +128,12 @@ final class FakeLane {
         if (request instanceof Request.StandsBy) {
           return List.of();
         }
-        return List.of(
-            request instanceof Request.AskTime
-                ? new Reply.Time(reading)
-                : control(request, reading));
+        if (request instanceof Request.AskTime) {
+          timesTold++;
+          return List.of(new Reply.Time(reading));
+        }
+        Reply reply = control(request, reading);
+        return crowded ? List.of(new Reply.Cadence(2 * Protocol.PERIOD_NS), reply) : List.of(reply);
       }
     }
 
@@ -155,6 +165,9 @@ final class FakeLane {
       Source source = sourceOf(frame.handle());
       if (frame.firstSequence() > source.records.size()) {
         return List.of();
+      } else if (frame.isTentative() && !frame.arrivedAsExpected(reading)) {
+        timesTold++;
+        return List.of(new Reply.SendAgain(frame.handle(), source.records.size(), reading));
       } else if (overloaded && frame.count() > 0) {
         return List.of(new Reply.Backpressure(frame.handle(), source.records.size(), 100_000_000));
       }
@@ -175,15 +188,17 @@ final class FakeLane {
                 cursor.lateNs(),
                 cursor.tagNs());
         if (sequence < source.records.size()) {
-          assertThat(taken)
+          Taken first = source.records.get(sequence);
+          assertThat(source.tentative.get(sequence) ? taken.withBoundsOf(first) : taken)
               .as("a record that is sent again")
-              .isEqualTo(source.records.get(sequence));
+              .isEqualTo(first);
         } else if (lagNs > 0 && taken.timeNs() > clock.getAsLong() - lagNs) {
           return List.of(
               new Reply.Ack(frame.handle(), sequence, source.refused, reading),
               new Reply.Backpressure(frame.handle(), sequence, 100_000_000));
         } else {
           take(source, taken);
+          source.tentative.set(sequence, frame.isTentative());
         }
       }
       assertThat(sequence).isEqualTo(frame.firstSequence() + frame.count());

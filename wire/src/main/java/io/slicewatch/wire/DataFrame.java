@@ -7,7 +7,8 @@ import java.util.zip.CRC32C;
  * nothing.
  *
  * <pre>
- * type:1  stampNs:8  handle:4  firstSequence:8  count:4  promiseNs:8  asks:1  block  crc:4
+ * type:1  stampNs:8  handle:4  firstSequence:8  count:4  promiseNs:8  asks:1  block  [arrival]  crc:4
+ * arrival = earliestNs:8  lengthNs:4
  * </pre>
  *
  * <p>The block, which {@link EventCursor} walks, stands alone and can be logged as it is.
@@ -25,7 +26,7 @@ public final class DataFrame {
   /** The bytes before the block. */
   public static final int HEADER_BYTES = 34;
 
-  /** The bytes after the block. */
+  /** The bytes after the block, unless the frame is tentative. */
   public static final int TRAILER_BYTES = Checksums.BYTES;
 
   private static final byte TYPE = 1;
@@ -36,6 +37,9 @@ public final class DataFrame {
   private static final int PROMISE = 25;
   private static final int ASKS = 33;
   private static final int OUT_OF_CREDIT = 0x10;
+  private static final int TENTATIVE = 0x20;
+  private static final int FLAGS = OUT_OF_CREDIT | TENTATIVE;
+  private static final int ARRIVAL_BYTES = Long.BYTES + Integer.BYTES;
 
   private final CRC32C crc = new CRC32C();
   private byte[] bytes = new byte[HEADER_BYTES];
@@ -56,6 +60,7 @@ public final class DataFrame {
     this.bytes = bytes;
     this.offset = offset;
     blockLength = Checksums.verify(crc, bytes, offset, length) - blockOffset();
+    blockLength -= blockLength >= 0 && isTentative() ? ARRIVAL_BYTES : 0;
     if (blockLength < 0
         || bytes[offset] != TYPE
         || (handle() | firstSequence() | count() | (firstSequence() + count())) < 0
@@ -71,10 +76,23 @@ public final class DataFrame {
     this.bytes = target;
     this.offset = offset;
     target[offset] = TYPE;
+    target[offset + ASKS] = 0;
     BigEndian.putLong(target, offset + STAMP, stampNs);
     BigEndian.putInt(target, offset + HANDLE, handle);
     BigEndian.putLong(target, offset + FIRST_SEQUENCE, firstSequence);
     return this;
+  }
+
+  /**
+   * Makes the frame <em>tentative</em>: its records' bounds hold only if it reaches the lane between
+   * two cluster times. Returns what to pass to {@link #finish} as the block's end.
+   */
+  public int expectArrival(int blockEnd, long earliestNs, long latestNs) {
+    bytes[offset + ASKS] = TENTATIVE;
+    BigEndian.putLong(bytes, blockEnd, earliestNs);
+    BigEndian.putInt(
+        bytes, blockEnd + Long.BYTES, (int) Math.max(-1, Math.min(latestNs - earliestNs, Integer.MAX_VALUE)));
+    return blockEnd + ARRIVAL_BYTES;
   }
 
   /** Completes the payload whose block ends at {@code blockEnd}; returns the offset after it. */
@@ -86,7 +104,7 @@ public final class DataFrame {
   public int finish(int blockEnd, int count, long promiseNs, Asks asks, boolean outOfCredit) {
     BigEndian.putInt(bytes, offset + COUNT, count);
     BigEndian.putLong(bytes, offset + PROMISE, promiseNs);
-    bytes[offset + ASKS] = (byte) (asks.ordinal() | (outOfCredit ? OUT_OF_CREDIT : 0));
+    bytes[offset + ASKS] |= (byte) (asks.ordinal() | (outOfCredit ? OUT_OF_CREDIT : 0));
     return Checksums.append(crc, bytes, offset, blockEnd);
   }
 
@@ -117,16 +135,31 @@ public final class DataFrame {
 
   /** Returns whether the emitter wants a {@link Reply.Ack}. A lane need send no other. */
   public boolean wantsAck() {
-    return (bytes[offset + ASKS] & ~OUT_OF_CREDIT) != Asks.NOTHING.ordinal();
+    return (bytes[offset + ASKS] & ~FLAGS) != Asks.NOTHING.ordinal();
   }
 
   public boolean isAwaited() {
-    return (bytes[offset + ASKS] & ~OUT_OF_CREDIT) == Asks.URGENTLY.ordinal();
+    return (bytes[offset + ASKS] & ~FLAGS) == Asks.URGENTLY.ordinal();
   }
 
   /** Returns whether the source has more records, and waits only for the credit to send them. */
   public boolean isOutOfCredit() {
     return (bytes[offset + ASKS] & OUT_OF_CREDIT) != 0;
+  }
+
+  /** See {@link #expectArrival}. */
+  public boolean isTentative() {
+    return (bytes[offset + ASKS] & TENTATIVE) != 0;
+  }
+
+  /**
+   * Returns whether a tentative frame's arrival proves its bounds. One that is late may have been
+   * stamped by a clock that had stopped, and one that is early by a clock that ran fast.
+   */
+  public boolean arrivedAsExpected(ClockReading arrival) {
+    int at = blockOffset() + blockLength;
+    long afterNs = arrival.receivedNs() + arrival.errorNs() - BigEndian.getLong(bytes, at);
+    return afterNs >= 0 && afterNs <= BigEndian.getInt(bytes, at + Long.BYTES);
   }
 
   public int blockOffset() {

@@ -102,6 +102,22 @@ public sealed interface Reply {
     }
   }
 
+  /**
+   * A {@linkplain DataFrame#expectArrival tentative} frame did not arrive when it said, so nothing
+   * from {@code fromSequence} on was taken. The emitter bounds those records by this reading, and
+   * sends them again at once. This acknowledges nothing.
+   */
+  record SendAgain(int handle, long fromSequence, ClockReading clock) implements ToSource {
+    private static final int TYPE = 0x30;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).varint(handle).varint(fromSequence);
+      clock.write(out);
+      return out.finish();
+    }
+  }
+
   /** The source's end is committed. */
   record Closed(int handle) implements ToSource {
     private static final int TYPE = 0x26;
@@ -275,6 +291,7 @@ public sealed interface Reply {
           case Refused.TYPE ->
               new Refused(in.index(), in.count(), in.index(), in.choice(DropReason.values()));
           case Backpressure.TYPE -> new Backpressure(in.index(), in.count(), in.count());
+          case SendAgain.TYPE -> new SendAgain(in.index(), in.count(), ClockReading.read(in));
           case Closed.TYPE -> new Closed(in.index());
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
           case Credit.TYPE -> new Credit(in.int64());

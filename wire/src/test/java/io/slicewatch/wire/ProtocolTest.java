@@ -50,6 +50,7 @@ class ProtocolTest {
       List.of(
           new Reply.Move(1, 2, new Reply.Directory("c", 3, List.of(), List.of("a:1"), CLOCK)),
           new Reply.Cadence(500_000_000),
+          new Reply.SendAgain(3, 17, new ClockReading(1, 2, 3, 4)),
           new Reply.Welcome(1, 2, 3, -4, CLOCK),
           new Reply.Rejected(1, Reply.Rejection.BUSY, "later"),
           new Reply.Ack(1, Long.MAX_VALUE, 3, CLOCK),

@@ -102,6 +102,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       throw new WireException("a retired source must say hello again");
     }
     long nowNs = lane.nowNs();
+    if (passesOver(source, frame, nowNs)) {
+      return;
+    }
     // A frame that an older connection held up says nothing about the source's last hello.
     if (equals(source.session)) {
       lane.registry().resumed(source, nowNs);
@@ -122,6 +125,25 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
           frame.isAwaited(),
           clock -> new Reply.Ack(asker, next, refused, clock));
     }
+  }
+
+  /**
+   * A tentative frame whose arrival does not prove its bounds counts as a question for the time. The
+   * frames that were under way behind it will come again too.
+   */
+  private boolean passesOver(Source source, DataFrame frame, long nowNs) {
+    if (frame.firstSequence() > source.nextSequence) {
+      return equals(source.awaitedAgainOn);
+    } else if (frame.isTentative() && frame.firstSequence() + frame.count() > source.nextSequence) {
+      ClockReading arrival = lane.reading(frame.stampNs(), nowNs - client.waitedNs());
+      if (!frame.arrivedAsExpected(arrival)) {
+        source.awaitedAgainOn = this;
+        client.send(new Reply.SendAgain(handle, source.nextSequence, arrival).encode());
+        return true;
+      }
+    }
+    source.awaitedAgainOn = null;
+    return false;
   }
 
   private void request(Request request) {
@@ -224,6 +246,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
 
   private void letGo(Source source) {
     source.connections--;
+    source.awaitedAgainOn = null;
     if (equals(source.session)) {
       source.session = null;
     }

@@ -148,6 +148,9 @@ final class Source {
   int handle;
   long greetedNs;
 
+  /** The connection on which it has been told to send its next records again. */
+  @Nullable Session awaitedAgainOn;
+
   // Since its cost was last measured.
   int frames;
   long events;

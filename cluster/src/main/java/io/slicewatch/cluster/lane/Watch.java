@@ -25,9 +25,6 @@ final class Watch {
   /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
   static final long NEWCOMER_SLACK_NS = 300_000_000;
 
-  /** With this many sources their frames are most of a lane's cost, so it asks for fewer. */
-  private static final int CROWD = 200;
-
   private static final long CROWDED_PERIOD_NS = 2 * Protocol.PERIOD_NS;
 
   /** A longer time between two commits is an outage, in which the lane heard nobody. */
@@ -60,6 +57,7 @@ final class Watch {
   private final SourceGaps gaps;
   private final ClusterClock clock;
   private final Majority majority;
+  private final int crowd;
   private long listenedNs;
   private long lastCommitNs;
   private long frozenUntilNs;
@@ -71,7 +69,9 @@ final class Watch {
       LaneState state,
       SourceGaps gaps,
       Majority majority,
+      int crowd,
       boolean newLane) {
+    this.crowd = crowd;
     this.context = context;
     this.reconnections = services.reconnections();
     this.state = state;
@@ -208,7 +208,7 @@ final class Watch {
   /** How often sources should send. One is overdue when it is this much behind the slack. */
   long periodNs(long sourceWaitNs) {
     boolean patient = sourceWaitNs >= 10 * CROWDED_PERIOD_NS;
-    return patient && state.openSources() >= CROWD ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
+    return patient && state.openSources() >= crowd ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
   }
 
   /** For how long in this term the lane could have heard a source. */

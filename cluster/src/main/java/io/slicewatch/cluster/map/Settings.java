@@ -19,9 +19,18 @@ public record Settings(
   /** Among the values: a name for the backup from which this cluster was restored. */
   public static final String RESTORED_FROM = "restored-from";
 
+  /** Among the values: another {@link #crowd}, with which tests crowd a lane with few sources. */
+  public static final String CROWD = "lane.crowd";
+
   public static Settings defaults(long clusterId) {
     return new Settings(
         clusterId, Duration.ofSeconds(30).toNanos(), Duration.ofDays(30).toNanos(), Map.of());
+  }
+
+  /** With this many sources their frames are most of a lane's cost, so it asks for fewer. */
+  public int crowd() {
+    String value = values.getOrDefault(CROWD, "");
+    return value.matches("\\d{1,6}") ? Integer.parseInt(value) : 200;
   }
 
   public Settings withValues(Map<String, String> newValues) {

@@ -4,11 +4,14 @@ import io.slicewatch.wire.DataFrame.Asks;
 
 /**
  * Decides which of a source's frames ask for an acknowledgement. Sending one costs a lane more than
- * reading a frame, so that is once a second, unless something waits for records not yet asked for.
+ * reading a frame, so that is about once a second, unless something waits for records not yet asked for.
  * A source that keeps asking for the time gets acknowledgements with it, and so asks for none.
  */
 final class AckRequests {
   private static final long INTERVAL_NS = 900_000_000;
+
+  /** A source that would hear of a failover from the backup needs one only to read the clock. */
+  private static final long LONGEST_INTERVAL_NS = 1_750_000_000;
 
   private final Sender sender;
   private final Outbox outbox;
@@ -31,15 +34,27 @@ final class AckRequests {
     askedSequence = outbox.acknowledgedSequence();
   }
 
+  /** The lane has passed over the frames from a sequence number on, and what they asked for. */
+  void passedOver(long fromSequence) {
+    if (askedSequence > fromSequence) {
+      askedNs -= LONGEST_INTERVAL_NS;
+      askedSequence = fromSequence;
+    }
+  }
+
   /** An acknowledgement has come that was not asked for. */
   void cameUnasked() {
     askedNs = sender.nowNs();
   }
 
   /** Returns what the frame that has just been filled asks for. */
-  Asks next(boolean awaited) {
+  Asks next(boolean awaited, LaneConnection lane) {
+    long intervalNs =
+        lane.isCrowded() && lane.hasStandby()
+            ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs())
+            : INTERVAL_NS;
     boolean urgent = awaited && outbox.nextSequence() > askedSequence;
-    if (!urgent && sender.nowNs() - askedNs < INTERVAL_NS) {
+    if (!urgent && sender.nowNs() - askedNs < intervalNs) {
       return Asks.NOTHING;
     }
     askedNs = sender.nowNs();

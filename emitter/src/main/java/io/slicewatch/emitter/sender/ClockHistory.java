@@ -124,6 +124,11 @@ final class ClockHistory {
     long unused = slews.look();
   }
 
+  /** Returns whether the clock has been seen to slew since the last reading. */
+  boolean hasSlewed() {
+    return slews.look() != last().slewedNs;
+  }
+
   boolean isEmpty() {
     return readings.isEmpty();
   }

@@ -130,6 +130,20 @@ final class LaneConnection implements Platform.Listener {
     return creditNs;
   }
 
+  /** Returns the time between frames. */
+  long periodNs() {
+    return periodNs;
+  }
+
+  /** Returns whether the lane has asked for fewer frames, as it does if they are its main cost. */
+  boolean isCrowded() {
+    return periodNs > Protocol.PERIOD_NS;
+  }
+
+  boolean hasStandby() {
+    return !standby.parkedAt().isEmpty();
+  }
+
   boolean isCongested() {
     return socket == null || socket.isCongested();
   }
@@ -371,6 +385,7 @@ final class LaneConnection implements Platform.Listener {
       // Even a lane that can commit nothing tells the time, its credit and its backup.
       awaitsReply &=
           reply instanceof Reply.Time
+              || reply instanceof Reply.SendAgain
               || reply instanceof Reply.Credit
               || reply instanceof Reply.StandByAt;
       dispatch(reply);
@@ -406,6 +421,8 @@ final class LaneConnection implements Platform.Listener {
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
       observe(time.clock());
+    } else if (reply instanceof Reply.SendAgain again) {
+      observe(again.clock());
     } else if (reply instanceof Reply.AskTime ask) {
       tellTime(ask);
     } else if (reply instanceof Reply.Move move) {

@@ -5,6 +5,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.RingReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.BlockWriter;
+import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -25,6 +26,12 @@ final class Outbox {
 
   static final int MAX_BLOCK_BYTES =
       BLOCK_BYTES + Protocol.MAX_EVENT_BYTES + 2 * BlockWriter.MAX_OVERHEAD_BYTES;
+
+  /** For more of the ring than this, a reading costs next to nothing, and gives tighter bounds. */
+  private static final int MOST_TENTATIVE_BYTES = 32 << 10;
+
+  /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
+  private static final long OLDEST_JUMP_NS = 60_000_000_000L;
 
   private final Spool spool;
   private final SourceClock clock;
@@ -154,26 +161,57 @@ final class Outbox {
         false);
   }
 
-  /** Writes the next records as a block of about {@code budgetBytes}; returns where it ends. */
-  int writeBlock(byte[] target, int start, int budgetBytes, long creditNs) {
+  /** Returns whether a frame that is sent now may go without a reading first. */
+  boolean canBeTentative(long nowNs, long creditNs) {
+    return hasUnsent()
+        && !isResending()
+        && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES
+        && sealer.canSealTentatively(nowNs)
+        && creditNs >= time.fromMonotonic(nowNs);
+  }
+
+  /** Returns whether every record up to a moment has been sent. */
+  boolean hasSentUpTo(long monotonicNs) {
+    return !next.hasRecord() || sealer.isNewerThan(next, monotonicNs);
+  }
+
+  /**
+   * Writes the next records as a frame's block of about {@code budgetBytes}, and returns what
+   * {@link DataFrame#finish} takes as its end.
+   */
+  int writeBlock(
+      DataFrame frame, byte[] target, int budgetBytes, long creditNs, boolean mayBeTentative) {
     block.reset();
-    int end = start;
-    while (end - start < budgetBytes && hasSendable()) {
-      seal(next);
+    long sendingNs = frame.stampNs();
+    int end = frame.blockOffset();
+    boolean isTentative = false;
+    while (end - frame.blockOffset() < budgetBytes && next.hasRecord()) {
+      if (sealer.canSeal(next)) {
+        seal(next);
+      } else if (mayBeTentative && sealer.sealTentatively(next, sendingNs)) {
+        sealer.passed(next);
+      } else {
+        break;
+      }
       if (!isCovered(creditNs)) {
         break;
       }
+      isTentative |= next.isTentative();
+      long lateNs = next.isTentative() ? sealer.tentativeLateNs(next, sendingNs) : next.lateNs();
+      block.bound(next.earlyNs(), lateNs);
       end = writeRecord(target, end, next.timeNs());
       next.advance();
     }
     sentSequence = Math.max(sentSequence, next.sequence());
-    return end;
+    return isTentative
+        ? frame.expectArrival(
+            end, sealer.earliestArrivalNs(sendingNs), sealer.latestArrivalNs(sendingNs))
+        : end;
   }
 
   private int writeRecord(byte[] target, int at, long timeNs) {
     int type = next.schemaIndex();
     int kind = next.kind();
-    block.bound(next.earlyNs(), next.lateNs());
     block.cause(next.liftNs(), next.causeNs(), next.tagGiver());
     if (kind == Records.BLIND) {
       return block.unknown(
@@ -220,8 +258,26 @@ final class Outbox {
         reportedBlindDrops = drops;
       }
       sealer.seal(record);
+    } else if (record.isTentative()) {
+      sealer.confirm(record);
     }
     sealer.passed(record);
+  }
+
+  /**
+   * Adds the record of a stretch in which a clock jumped.
+   *
+   * @param awaitedFromNs where the lane began to wait for the source, or 0
+   */
+  Ring.Outcome appendJump(Ring live, long earliestNs, long latestNs, long awaitedFromNs) {
+    boolean ownTimes = spool.source().ownTimes();
+    int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
+    shape |= ownTimes || time.wasAheadAt(earliestNs) ? 0 : Records.WAS_BEHIND;
+    long untilNs = latestNs + (ownTimes ? Protocol.MAX_AHEAD_NS : 0);
+    long stamp = Math.max(clock.latestStamp(), clock.ownPromiseNs());
+    // A source that has named no time yet is placed where its lane began to wait for it.
+    stamp = stamp > 0 ? stamp : Math.max(awaitedFromNs, earliestNs - OLDEST_JUMP_NS);
+    return live.append(shape, stamp, Math.max(1, earliestNs), untilNs, new byte[0], 0, 0);
   }
 
   /** Converts provisional stamps, now that the cluster's time is known. */

@@ -13,6 +13,12 @@ import io.slicewatch.wire.Protocol;
  * <p>Sealing raises a stamp to the record before it, and past any promise made while its {@code
  * emit} was under way. The event then counts as happening at that later moment, which is still
  * within the call. Neither takes it beyond what {@link SourceClock#tag} returns afterwards.
+ *
+ * <p>A late bound needs a reading that was asked for after the event. A frame's own arrival can be
+ * that reading: its records are sealed <em>tentatively</em>, and go with the late bounds that an
+ * arrival by {@link #latestArrivalNs} would prove, which the lane checks. The spool never holds
+ * those, so whoever sends such a record again must first confirm it like any other. See
+ * journal/tentative-frames.md.
  */
 final class Sealer {
   /** Guessed times are kept, for the sake of their tags, if the wall clock was this close. */
@@ -23,6 +29,9 @@ final class Sealer {
 
   /** A promise stays this far back, so that later records' bounds can be rounded up. */
   private static final long PROMISE_MARGIN_NS = 1_000_000;
+
+  /** A tentative frame may be this much slower than the quickest recent question for the time. */
+  private static final long SLOWER_ARRIVAL_NS = 1_500_000;
 
   private final Spool spool;
   private final SourceClock clock;
@@ -55,11 +64,95 @@ final class Sealer {
 
   /** Returns whether a record is sealed, or can be without another reading. */
   boolean canSeal(RingReader.Cursor record) {
-    if (record.isSealed()) {
+    if (record.isTentative()) {
+      long monotonicNs = record.tentativeMonotonicNs(time.monotonicNs());
+      return isOfAnotherClock(monotonicNs) || history.confirms(monotonicNs);
+    } else if (record.isSealed()) {
       return true;
     }
     convert(record);
     return !hasMoment(record) || history.confirms(monotonicNs(record));
+  }
+
+  /** Returns whether a record has yet to be sealed, and was emitted after a moment. */
+  boolean isNewerThan(RingReader.Cursor record, long monotonicNs) {
+    return hasMoment(record) && monotonicNs(record) > monotonicNs;
+  }
+
+  /** Returns whether the last reading is good enough for a tentative frame at this moment. */
+  boolean canSealTentatively(long sendingNs) {
+    return !adopted && !clock.isProvisional() && time.isFreshAt(sendingNs) && !history.hasSlewed();
+  }
+
+  /** Returns how early a frame that is sent at a moment can arrive, unless the clock has run fast. */
+  long earliestArrivalNs(long sendingNs) {
+    return sendingNs + history.lowAt(history.lastAnsweredNs());
+  }
+
+  long latestArrivalNs(long sendingNs) {
+    return sendingNs + history.likelyHighAt(history.lastAskedNs()) + SLOWER_ARRIVAL_NS;
+  }
+
+  /**
+   * Seals a record for which {@link #canSeal} does not hold, for a frame that is sent at a moment.
+   * Returns false if it must wait for a reading.
+   */
+  boolean sealTentatively(RingReader.Cursor record, long sendingNs) {
+    if (!hasMoment(record) || record.kind() > Records.LOST || isNewerThan(record, sendingNs)) {
+      return false;
+    }
+    long monotonicNs = monotonicNs(record);
+    long timeNs = finalTimeNs(record);
+    long earliestNs = history.earliestAt(monotonicNs);
+    long neededNs = Math.max(0, timeNs - earliestNs);
+    long roomNs = timeNs - spool.earliestNs();
+    long steadyNs = early.cover(neededNs, timeNs);
+    long earlyNs = steadyNs <= roomNs ? steadyNs : Records.roundUp(neededNs);
+    // There is no room in it for a lift, which is what makes a bound exact.
+    if (earlyNs > roomNs || timeNs > latestNs(monotonicNs, sendingNs)) {
+      return false;
+    }
+    floorMonotonicNs = monotonicNs;
+    spool.anchor(monotonicNs, earliestNs);
+    record.sealTentatively(timeNs, earlyNs, monotonicNs);
+    return true;
+  }
+
+  /** Returns the late bound of a tentative record, in the frame that it was sealed for. */
+  long tentativeLateNs(RingReader.Cursor record, long sendingNs) {
+    long latestNs = latestNs(record.tentativeMonotonicNs(sendingNs), sendingNs);
+    return late.cover(latestNs - record.timeNs(), record.timeNs());
+  }
+
+  private long latestNs(long monotonicNs, long sendingNs) {
+    long ageNs = sendingNs - monotonicNs;
+    return latestArrivalNs(sendingNs) - ageNs + Protocol.driftNs(ageNs);
+  }
+
+  /** Finishes sealing a tentative record for which {@link #canSeal} holds. Its time stays. */
+  void confirm(RingReader.Cursor record) {
+    long timeNs = record.timeNs();
+    long earlyNs = record.earlyNs();
+    long monotonicNs = record.tentativeMonotonicNs(time.monotonicNs());
+    if (isOfAnotherClock(monotonicNs)) {
+      record.seal(timeNs, earlyNs, Records.roundUp(Protocol.V2_ERROR_NS), 0);
+      return;
+    }
+    history.find(monotonicNs, interval);
+    // The early bound was proved by the reading before, unless this one shows that to be wrong.
+    boolean isRefuted = interval.contradicted || timeNs - earlyNs > interval.latestNs;
+    boolean ranFast =
+        history.hasReadingBefore(monotonicNs) && interval.earliestNs < history.earliestAt(monotonicNs);
+    long earliestNs = interval.earliestNs - Records.MOMENT_GRAIN_NS;
+    if (isRefuted) {
+      spool.lowerEarliest(earliestNs);
+    }
+    long liftNs = isRefuted || ranFast ? Math.max(0, timeNs - earlyNs - earliestNs) : 0;
+    record.seal(timeNs, earlyNs, late.cover(Math.max(0, interval.latestNs - timeNs), timeNs), liftNs);
+  }
+
+  private long finalTimeNs(RingReader.Cursor record) {
+    return Math.max(record.timeNs(), Math.max(1, spool.floorNs()));
   }
 
   /** Turns a provisional stamp into a time, now that the cluster's is known. */
@@ -93,7 +186,7 @@ final class Sealer {
 
   /** Seals a record for which {@link #canSeal} holds. The start of a blind stretch is set. */
   void seal(RingReader.Cursor record) {
-    long timeNs = Math.max(record.timeNs(), Math.max(1, spool.floorNs()));
+    long timeNs = finalTimeNs(record);
     long beganNs = record.kind() == Records.BLIND ? record.causeNs() : timeNs;
     if (isJump(record)) {
       sealJump(record, timeNs);
@@ -218,11 +311,15 @@ final class Sealer {
     }
   }
 
-  /** A dead process whose moments are still to come had another monotonic clock than this one. */
   private boolean hasMoment(RingReader.Cursor record) {
     return needsReadings()
         && record.origin() < 0
-        && !(adopted && Records.monotonicNs(record.origin()) > time.monotonicNs());
+        && !isOfAnotherClock(Records.monotonicNs(record.origin()));
+  }
+
+  /** A dead process whose moments are still to come had another monotonic clock than this one. */
+  private boolean isOfAnotherClock(long monotonicNs) {
+    return adopted && monotonicNs > time.monotonicNs() + Records.MOMENT_GRAIN_NS;
   }
 
   private long monotonicNs(RingReader.Cursor record) {

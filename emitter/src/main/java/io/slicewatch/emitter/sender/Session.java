@@ -32,9 +32,6 @@ public final class Session extends Party {
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
 
-  /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
-  private static final long OLDEST_JUMP_NS = 60_000_000_000L;
-
   private final Sender sender;
   private final Spool spool;
   private final SourceClock clock;
@@ -300,20 +297,32 @@ public final class Session extends Party {
   }
 
   /**
-   * Records are sealed by a reading that follows them, so a tick's frame waits for one. If none has
+   * Records are sealed by a reading that follows them, so a tick's frame waits for one, unless it can be tentative. If none has
    * come by the next tick, the frame goes without those records.
    */
   private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
     long nowNs = sender.nowNs();
     if (tick && !owesFrame && needsReading(lane, nowNs)) {
-      owesFrame = true;
-      awaitReading(isAwaited() ? nowNs : nowNs - RECENT_READING_NS);
+      if (!sendTentatively(lane, nowNs)) {
+        owesFrame = true;
+        awaitReading(isAwaited() ? nowNs : nowNs - RECENT_READING_NS);
+      }
       return;
     }
     sendFrames(lane, tick);
     if (isAwaited() && outbox.hasUnsent() && !outbox.hasSendable()) {
       awaitReading(nowNs);
     }
+  }
+
+  /** Spares a crowded lane the question for the time. Returns whether that took every record. */
+  private boolean sendTentatively(LaneConnection lane, long nowNs) {
+    boolean isFree = budgetBytes() > 0 && !lane.isCongested() && !givesWay.getAsBoolean();
+    if (!lane.isCrowded() || !isFree || isAwaited() || !outbox.canBeTentative(nowNs, lane.creditNs())) {
+      return false;
+    }
+    sendFrame(lane, true);
+    return outbox.hasSentUpTo(nowNs);
   }
 
   private boolean needsReading(LaneConnection lane, long nowNs) {
@@ -354,7 +363,7 @@ public final class Session extends Party {
     boolean owes = atLeastOne;
     owesFrame &= !atLeastOne;
     while (!lane.isCongested() && (owes || canSend(lane)) && !givesWay.getAsBoolean()) {
-      sendFrame(lane);
+      sendFrame(lane, false);
       owes = false;
     }
   }
@@ -372,14 +381,7 @@ public final class Session extends Party {
       return;
     }
     warn("its clock or the cluster's has jumped, which makes a gap");
-    int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
-    shape |= ownTimes || sender.clusterTime().wasAheadAt(earliestNs) ? 0 : Records.WAS_BEHIND;
-    long untilNs = latestNs + (ownTimes ? Protocol.MAX_AHEAD_NS : 0);
-    long stamp = Math.max(clock.latestStamp(), clock.ownPromiseNs());
-    // A source that has named no time yet is placed where its lane began to wait for it.
-    stamp = stamp > 0 ? stamp : Math.max(welcomed.getNow(0L), earliestNs - OLDEST_JUMP_NS);
-    Ring.Outcome outcome =
-        ring.append(shape, stamp, Math.max(1, earliestNs), untilNs, new byte[0], 0, 0);
+    Ring.Outcome outcome = outbox.appendJump(ring, earliestNs, latestNs, welcomed.getNow(0L));
     // Stamped events need no record of the jump, since their own bounds cover it.
     hasUnreportedJump |= ownTimes && outcome == Ring.Outcome.CLOSED;
   }
@@ -409,17 +411,17 @@ public final class Session extends Party {
     return waits ? 0 : (int) Math.min(Outbox.BLOCK_BYTES, roomBytes);
   }
 
-  private void sendFrame(LaneConnection lane) {
+  private void sendFrame(LaneConnection lane, boolean mayBeTentative) {
     byte[] bytes = sender.scratch();
     long first = outbox.nextSequence();
     DataFrame frame = sender.frame().begin(bytes, 0, sender.nowNs(), handle, first);
-    int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes(), lane.creditNs());
+    int blockEnd = outbox.writeBlock(frame, bytes, budgetBytes(), lane.creditNs(), mayBeTentative);
     boolean outOfCredit = outbox.isOutOfCredit(lane.creditNs());
     if (outOfCredit) {
       outbox.heldBack();
     }
     problem = outOfCredit || isPaused() ? BACKPRESSURE : "";
-    Asks asks = ackRequests.next(isAwaited() || isHalfUnacknowledged());
+    Asks asks = ackRequests.next(isAwaited() || isHalfUnacknowledged(), lane);
     int count = (int) (outbox.nextSequence() - first);
     int end = frame.finish(blockEnd, count, outbox.promiseNs(), asks, outOfCredit);
     lane.send(bytes, end, asks != Asks.NOTHING);
@@ -457,6 +459,8 @@ public final class Session extends Party {
       onWelcome(welcome);
     } else if (reply instanceof Reply.Backpressure backpressure && state == State.OPEN) {
       onBackpressure(backpressure);
+    } else if (reply instanceof Reply.SendAgain again && state == State.OPEN) {
+      sendAgain(again.fromSequence());
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
     } else if (reply instanceof Reply.Move move && state == State.GREETING) {
@@ -543,6 +547,15 @@ public final class Session extends Party {
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;
     sender.schedule(delayNs, () -> send(false));
+  }
+
+  private void sendAgain(long fromSequence) {
+    outbox.rewind(fromSequence);
+    ackRequests.passedOver(fromSequence);
+    send(false);
+    if (outbox.isResending() && !outbox.hasSendable()) {
+      awaitReading(sender.nowNs());
+    }
   }
 
   private void onRejected(Reply.Rejected rejected) {

@@ -14,6 +14,7 @@ import io.slicewatch.wire.DropReason;
  *
  * <p>The origin says when the event happened before anything lifted it: a {@link #moment}, which is
  * negative, or a time. Sealing replaces it with the error bounds. A spool of version 1 has none.
+ * A record that is sealed <em>tentatively</em> has no late bound yet, and keeps its moment instead.
  */
 public final class Records {
   /** The body is the event's values. */
@@ -70,6 +71,12 @@ public final class Records {
   private static final int LIFT_BITS = 42;
   private static final long MAX_BOUND_NS = 1L << 55;
 
+  /** No bound has this code. In the late one's place, it says that a moment is in the lift's. */
+  private static final long TENTATIVE = ((1L << CODE_BITS) - 1) << LIFT_BITS;
+
+  /** Such a moment is rounded up to a multiple of this, and comes round again after 52 days. */
+  public static final long MOMENT_GRAIN_NS = 1 << 10;
+
   private Records() {}
 
   /** Encodes a reading of the monotonic clock so that it cannot be taken for a time. */
@@ -98,6 +105,23 @@ public final class Records {
       return bounds(roundUp(earlyNs + liftNs), lateNs, 0);
     }
     return (MAX_ORIGIN_NS + 1) | (code(earlyNs) << CODE_BITS | code(lateNs)) << LIFT_BITS | liftNs;
+  }
+
+  /** Packs a rounded early bound and a reading of the monotonic clock. */
+  static long tentative(long earlyNs, long monotonicNs) {
+    long grains = Math.floorDiv(monotonicNs + MOMENT_GRAIN_NS - 1, MOMENT_GRAIN_NS);
+    return bounds(earlyNs, 0, liftNs(grains)) | TENTATIVE;
+  }
+
+  static boolean isTentative(long origin) {
+    return origin > MAX_ORIGIN_NS && (origin & TENTATIVE) == TENTATIVE;
+  }
+
+  /** Unpacks that reading, given the same clock's now. */
+  static long tentativeMonotonicNs(long origin, long nowNs) {
+    long nowGrains = Math.floorDiv(nowNs, MOMENT_GRAIN_NS);
+    int unusedBits = Long.SIZE - LIFT_BITS;
+    return (nowGrains + ((origin - nowGrains) << unusedBits >> unusedBits)) * MOMENT_GRAIN_NS;
   }
 
   private static long code(long roundedNs) {

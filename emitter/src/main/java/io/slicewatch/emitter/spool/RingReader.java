@@ -265,7 +265,17 @@ public final class RingReader {
     }
 
     public long liftNs() {
-      return Records.liftNs(origin());
+      return isTentative() ? 0 : Records.liftNs(origin());
+    }
+
+    /** Returns whether it is sealed, but has no {@link #lateNs} yet. */
+    public boolean isTentative() {
+      return Records.isTentative(origin());
+    }
+
+    /** Returns when a tentative record happened by the monotonic clock, rounded up. */
+    public long tentativeMonotonicNs(long nowNs) {
+      return Records.tentativeMonotonicNs(origin(), nowNs);
     }
 
     public boolean isFuture() {
@@ -318,6 +328,12 @@ public final class RingReader {
       } else {
         Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.V1_SEALED);
       }
+    }
+
+    /** Fixes its time and early bound, and keeps what is needed to {@link #seal} it later. */
+    public void sealTentatively(long finalNs, long earlyNs, long monotonicNs) {
+      Words.publishLong(buffer, at() + Records.TIME, finalNs);
+      Words.publishLong(buffer, at() + Records.ORIGIN, Records.tentative(earlyNs, monotonicNs));
     }
 
     private int shape() {

@@ -9,11 +9,20 @@ import java.util.random.RandomGenerator;
  *
  * @param machines nodes are dealt round these
  * @param memoryBytes each node's. Little memory makes shards spill
+ * @param isCrowded whether each lane treats its sources as it would hundreds
  */
 public record Shape(
-    int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait) {
+    int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait, boolean isCrowded) {
   /** Four nodes on four machines, with the product's usual wait for a silent source. */
   public static final Shape PLAIN = new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(30));
+
+  public Shape(int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait) {
+    this(nodes, machines, lanes, shards, memoryBytes, sourceWait, false);
+  }
+
+  public Shape crowdedIf(boolean condition) {
+    return new Shape(nodes, machines, lanes, shards, memoryBytes, sourceWait, condition);
+  }
 
   /** Picks a shape. With no size given it is small, to meet most faults for each second of CPU. */
   public static Shape random(RandomGenerator random, int size) {
