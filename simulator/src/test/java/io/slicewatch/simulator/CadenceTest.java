@@ -62,6 +62,42 @@ class CadenceTest {
   }
 
   @Test
+  void aSourceOfACrowdedLaneSendsOnlyDataAndIsAcknowledgedOnlyForWhatIsCommitted() {
+    World world = new World(1);
+    Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)).crowdedIf(true);
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    Emitter emitter = host.start(EmitterHost.small("quiet").declare(tick));
+    Consumer<Integer> emit =
+        count -> {
+          for (int i = 0; i < count; i++) {
+            var _ = emitter.event(tick).set("counter", "c").emit();
+            world.runFor(Duration.ofMillis(100));
+          }
+        };
+    emit.accept(100);
+    List<byte[]> frames = new ArrayList<>();
+    world.network().setFrameObserver(frames::add);
+
+    emit.accept(150);
+    List<DataFrame> data =
+        frames.stream()
+            .filter(frame -> DataFrame.isData(frame, 0, frame.length))
+            .map(frame -> new DataFrame().read(frame, 0, frame.length))
+            .toList();
+    assertThat(data).hasSize(30).allMatch(DataFrame::isTentative);
+    assertThat(data).filteredOn(DataFrame::wantsAck).hasSize(10);
+    assertThat(frames).hasSizeLessThan(45);
+    assertThat(emitter.stats().accepted()).isGreaterThanOrEqualTo(225);
+
+    world.network().setFilter((_, _, message) -> message instanceof LogMessage.Synced);
+    emit.accept(40);
+    assertThat(emitter.stats().accepted()).isLessThanOrEqualTo(250);
+    world.shutDown();
+  }
+
+  @Test
   void aBusySourceIsAcknowledgedWithoutAskingButOnlyForWhatIsCommitted() {
     World world = new World(1);
     Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30));

@@ -20,7 +20,9 @@ public final class DataFrame {
     /** About once a second, to free the spool and to learn that the lane is there. */
     ROUTINELY,
     /** Something waits for it, such as a flush or a filling buffer. */
-    URGENTLY
+    URGENTLY,
+    /** Routinely, but one for the frames before this will do, if that can be given at once. */
+    FOR_EARLIER_FRAMES
   }
 
   /** The bytes before the block. */
@@ -136,6 +138,10 @@ public final class DataFrame {
   /** Returns whether the emitter wants a {@link Reply.Ack}. A lane need send no other. */
   public boolean wantsAck() {
     return (bytes[offset + ASKS] & ~FLAGS) != Asks.NOTHING.ordinal();
+  }
+
+  public boolean takesEarlierAck() {
+    return (bytes[offset + ASKS] & ~FLAGS) == Asks.FOR_EARLIER_FRAMES.ordinal();
   }
 
   public boolean isAwaited() {

@@ -112,10 +112,16 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     sendCredit(nowNs);
+    // A write costs less now than after the commit, when the socket has left the processor's cache.
+    boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
+    if (isAnswered) {
+      sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
+    }
+    boolean waitsForCommit = frame.wantsAck() && !isAnswered;
     unaskedNext = source.nextSequence;
     unaskedRefused = source.refused;
-    unaskedOffset = frame.wantsAck() ? NO_OFFSET : lane.draftOffset();
-    if (frame.wantsAck()) {
+    unaskedOffset = waitsForCommit ? NO_OFFSET : lane.draftOffset();
+    if (waitsForCommit) {
       int asker = handle;
       long next = source.nextSequence;
       long refused = source.refused;
@@ -164,13 +170,19 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
    * lane commits nothing, or has news that goes with an answer to such a request.
    */
   private void tellTime(Request.AskTime ask, long nowNs) {
-    if (lane.isCommitted(unaskedOffset)
-        && periodNs == lane.periodNs()
-        && nodes.equals(lane.nodes())) {
-      unaskedOffset = NO_OFFSET;
-      client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, ClockReading.NONE).encode());
+    if (hasUnaskedAck()) {
+      sendUnaskedAck(ClockReading.NONE);
     }
     client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs - client.waitedNs())).encode());
+  }
+
+  private boolean hasUnaskedAck() {
+    return lane.isCommitted(unaskedOffset) && periodNs == lane.periodNs() && nodes.equals(lane.nodes());
+  }
+
+  private void sendUnaskedAck(ClockReading clock) {
+    unaskedOffset = NO_OFFSET;
+    client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, clock).encode());
   }
 
   private void hello(Request.Hello hello, long nowNs) {

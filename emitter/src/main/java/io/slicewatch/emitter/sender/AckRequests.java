@@ -16,6 +16,11 @@ final class AckRequests {
   private final Sender sender;
   private final Outbox outbox;
   private long askedNs;
+
+  /** The sequence number after the last frame that asked. */
+  private long askingFrameEnd;
+
+  /** How far the acknowledgements that have been asked for will reach. */
   private long askedSequence;
 
   AckRequests(Sender sender, Outbox outbox) {
@@ -36,9 +41,10 @@ final class AckRequests {
 
   /** The lane has passed over the frames from a sequence number on, and what they asked for. */
   void passedOver(long fromSequence) {
-    if (askedSequence > fromSequence) {
+    if (askingFrameEnd > fromSequence) {
       askedNs -= LONGEST_INTERVAL_NS;
-      askedSequence = fromSequence;
+      askingFrameEnd = fromSequence;
+      askedSequence = Math.min(askedSequence, fromSequence);
     }
   }
 
@@ -49,15 +55,18 @@ final class AckRequests {
 
   /** Returns what the frame that has just been filled asks for. */
   Asks next(boolean awaited, LaneConnection lane) {
+    boolean isRelaxed = lane.isCrowded() && lane.hasStandby() && !awaited;
     long intervalNs =
-        lane.isCrowded() && lane.hasStandby()
-            ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs())
-            : INTERVAL_NS;
+        isRelaxed ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs()) : INTERVAL_NS;
     boolean urgent = awaited && outbox.nextSequence() > askedSequence;
     if (!urgent && sender.nowNs() - askedNs < intervalNs) {
       return Asks.NOTHING;
     }
     askedNs = sender.nowNs();
+    askingFrameEnd = outbox.nextSequence();
+    if (isRelaxed) {
+      return Asks.FOR_EARLIER_FRAMES;
+    }
     askedSequence = outbox.nextSequence();
     return urgent ? Asks.URGENTLY : Asks.ROUTINELY;
   }

@@ -32,8 +32,8 @@ public final class ClusterTime {
   private static final long PATIENCE_NS = 500_000_000;
   private static final long PATIENCE_WITH_A_JUMP_NS = 5_000_000_000L;
 
-  /** A lane is read about once a second. After longer, the clock may have jumped unnoticed. */
-  private static final long FRESH_NS = 1_500_000_000;
+  /** A lane is read every 1.5 s or sooner. After longer, the clock may have jumped unnoticed. */
+  private static final long FRESH_NS = 1_600_000_000;
 
   private static final long LEAST_VISIBLE_STOP_NS = 500_000;
   private static final long STALE_NS = 10_000_000_000L;
