@@ -74,7 +74,7 @@ With both, the lanes took 0.3 of a core in such a stretch, in one run each with 
 
 | | |
 |---|---|
-| Frames that need no reading first | The largest item left: about 320 ns, or 470 with an acknowledgement every 2 s. The frame would state by when it must arrive for its bounds to hold, and the lane would check that against the kernel's stamp. But a record's bounds are final once sealed, so one that is refused, or sent again after a failover or by an adopter, needs a correction that survives in the spool. A mistake there is a false alert, so it needs the simulator's faults first |
+| Frames that need no reading first | Built later: [tentative frames](tentative-frames.md) |
 | A frame every 600 ms | On paper, 120 ns for 0.1 s of p99, of which the target leaves 0.18 |
 | A cold start | At 1M events/s, alerts were up to 1.3 to 3.6 s late in the first 10 s, before and after alike. More compiler threads and the parallel collector were not tried |
 | `RecentTags` | In the load, which takes a tag after every event, `remember` is 124 ns an event and `find` 86, of 5,000. They touch three cold lines and one. Nothing was changed |

@@ -116,7 +116,9 @@ final class Guesses implements Network.Observer {
   }
 
   private void allow(int node) {
-    boolean wasCutOff = lately(OUTAGES) > 0 && lately(HINDRANCES) > 0;
+    // While one of two nodes is down there is no leader, and emitters' readings grow loose.
+    boolean lackedLeader = cluster.map().voters().size() == 2 && lately(EnumSet.of(Fault.KILL)) > 0;
+    boolean wasCutOff = lately(OUTAGES) > 0 && (lately(HINDRANCES) > 0 || lackedLeader);
     // A machine that slept while its node was down has only its coarse uptime to tell for how long.
     boolean mostSlept = lately(EnumSet.of(Fault.SUSPENSION)) > 1;
     Invariant.NO_NEEDLESS_DOUBT.require(

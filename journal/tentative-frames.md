@@ -1,0 +1,41 @@
+# A frame's arrival as its reading of the clock
+
+## The problem
+
+An event's late bound needs a reading of the cluster's clock that was asked for after it, since the host's clock may have stopped ([cluster time](cluster-time.md)). So each frame had a question
+and an answer before it: four reads and two writes a second for each source. On loopback a write costs a node 11 µs, and a read 6 with its share of epoll. At 50 events a second
+for each source, that was 920 ns an event, a third of what the whole server may take.
+
+## Options
+
+| Option | |
+|---|---|
+| Send each frame's events with the next frame, confirmed by the answer between them | Adds 500 ms to every alert |
+| The lane sends the time unasked | Gives only the early bound. The late one needs a question that follows the event |
+| The lane widens the bounds of a frame that comes late | A busy lane would make wide bounds, those make races, and races make it busier. It would also have to rewrite blocks |
+| The lane takes any frame that is under 20 ms late, since shorter stops are assumed not to happen | A clock that is slewed would then be up to 20 ms beyond its bounds. A round trip shows that, and one way does not |
+| **The frame states when it must arrive, and its bounds are those that such an arrival proves** | Chosen |
+
+A frame's arrival is the upper half of a reading: the moment that it was sent, and a cluster time that is surely later. That half is all that a late bound uses. A frame that is early shows a clock that ran fast,
+as the reading did.
+
+**A refusal costs what the old way did.** `SendAgain` carries the reading, so the frame has been the question, and the second one leaves as soon as it would have. I had planned a slack that adapts, and a pause after
+each refusal. Neither is needed.
+
+**What had put this off** was that bounds in the spool are final, so a frame that is refused or lost would need a correction that outlives its process. Now the spool never has a bound that is not proved. A tentative
+record keeps its moment where its late bound and lift would be, and whoever sends it again, an adopter too, needs a reading first.
+
+**It costs precision.** The late bound has 1.5 ms of slack, and the early one up to 1.5 s of drift, so both are about 2 ms wider. So only sources of a crowded lane do it, and only for frames of up to 32 KiB of the
+spool. The benchmark's 100 busy sources, with half of its events, still ask.
+
+## Acknowledgements
+
+They had been once a second because that is how a source noticed a paused node. One with a [standby connection](standby-connections.md) is told, so it now asks every 1.5 s, to read the clock. Every 2 s would save
+37 ns more, for 0.6 ms more of the early bound.
+
+An acknowledgement that waited for its commit was written when the socket had left the cache, hundreds in a row, just when the feed had work. The lane now answers at once with what is committed of the source's earlier frames.
+
+## Tests
+
+`ErrorBoundTest` runs its random faults on a crowded lane too, and 3,000 seeds passed. Every third seed of the simulator is crowded, and 240 such seeds passed. With the lane's check taken out, 2 of 25 seeds with suspended
+sources failed, one with a false violation.
