@@ -6,7 +6,9 @@ import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
+import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,7 +54,15 @@ final class Changes {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
-    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh());
+    ClusterMap slimmed = FileHistory.trim(slim(map));
+    return withRevision(
+        begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh()),
+        request.revision());
+  }
+
+  /** Says who asked for the change that has just been started. */
+  static ClusterMap withRevision(ClusterMap map, Revision revision) {
+    return map.with(map.changes().getLast().with(revision));
   }
 
   /** Starts a change that adds lanes. */
@@ -113,7 +123,8 @@ final class Changes {
             Set.of(),
             false,
             true,
-            true);
+            true,
+            null);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -2,7 +2,9 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +12,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the couriers that this node should. Verdicts are delivered by the verdict log's primary, and
@@ -23,6 +27,8 @@ public final class Couriers {
   private final ClusterAccess cluster;
   private final String console;
   private final Map<Destination, Running> running = new HashMap<>();
+  private volatile Map<String, List<Mute>> mutesByRule = Map.of();
+  private @Nullable Settings followed;
 
   /** Alerts link to the console at this address, which has no path. */
   public Couriers(ClusterAccess cluster, String console) {
@@ -39,6 +45,10 @@ public final class Couriers {
   public synchronized void follow(ClusterMap map) {
     if (map.logs().isEmpty()) {
       return;
+    }
+    if (!map.settings().equals(followed)) {
+      followed = map.settings();
+      mutesByRule = Mute.allIn(followed).stream().collect(Collectors.groupingBy(Mute::rule));
     }
     serve(wanted(map, cluster.node(), this::hasStoodIn), map.settings().clusterId());
     if (map.member(cluster.node()) == null) {
@@ -84,7 +94,8 @@ public final class Couriers {
             log,
             destination,
             () -> Receiver.of(destination, log, clusterId, console),
-            () -> watch.look(cluster));
+            () -> watch.look(cluster),
+            rule -> mutesByRule.getOrDefault(rule, List.of()));
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
   }
 }

@@ -7,6 +7,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Errors;
@@ -172,7 +173,7 @@ public final class ScriptParser {
 
   private Rule rule(Token name) {
     for (Rule rule : rules) {
-      if (rule.name().equals(name.text())) {
+      if (TeamNames.shortName(rule.name()).equals(name.text())) {
         return rule;
       }
     }
