@@ -99,7 +99,9 @@ public final class Simulation {
             .toList();
     this.cluster =
         new SimulatedCluster(
-            world, Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2), Nemesis.ruleFiles(tenants));
+            world,
+            Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2),
+            Nemesis.ruleFiles(tenants));
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);

@@ -86,14 +86,16 @@ public final class DataFrame {
   }
 
   /**
-   * Makes the frame <em>tentative</em>: its records' bounds hold only if it reaches the lane between
-   * two cluster times. Returns what to pass to {@link #finish} as the block's end.
+   * Makes the frame <em>tentative</em>: its records' bounds hold only if it reaches the lane
+   * between two cluster times. Returns what to pass to {@link #finish} as the block's end.
    */
   public int expectArrival(int blockEnd, long earliestNs, long latestNs) {
     bytes[offset + ASKS] = TENTATIVE;
     BigEndian.putLong(bytes, blockEnd, earliestNs);
     BigEndian.putInt(
-        bytes, blockEnd + Long.BYTES, (int) Math.max(-1, Math.min(latestNs - earliestNs, Integer.MAX_VALUE)));
+        bytes,
+        blockEnd + Long.BYTES,
+        (int) Math.max(-1, Math.min(latestNs - earliestNs, Integer.MAX_VALUE)));
     return blockEnd + ARRIVAL_BYTES;
   }
 

@@ -121,7 +121,9 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
+    watch =
+        new Watch(
+            context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);

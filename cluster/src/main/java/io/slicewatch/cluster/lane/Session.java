@@ -134,8 +134,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   /**
-   * A tentative frame whose arrival does not prove its bounds counts as a question for the time. The
-   * frames that were under way behind it will come again too.
+   * A tentative frame whose arrival does not prove its bounds counts as a question for the time.
+   * The frames that were under way behind it will come again too.
    */
   private boolean passesOver(Source source, DataFrame frame, long nowNs) {
     if (frame.firstSequence() > source.nextSequence) {
@@ -177,7 +177,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   private boolean hasUnaskedAck() {
-    return lane.isCommitted(unaskedOffset) && periodNs == lane.periodNs() && nodes.equals(lane.nodes());
+    return lane.isCommitted(unaskedOffset)
+        && periodNs == lane.periodNs()
+        && nodes.equals(lane.nodes());
   }
 
   private void sendUnaskedAck(ClockReading clock) {

@@ -84,7 +84,9 @@ final class Sealer {
     return !adopted && !clock.isProvisional() && time.isFreshAt(sendingNs) && !history.hasSlewed();
   }
 
-  /** Returns how early a frame that is sent at a moment can arrive, unless the clock has run fast. */
+  /**
+   * Returns how early a frame that is sent at a moment can arrive, unless the clock has run fast.
+   */
   long earliestArrivalNs(long sendingNs) {
     return sendingNs + history.lowAt(history.lastAnsweredNs());
   }
@@ -142,13 +144,15 @@ final class Sealer {
     // The early bound was proved by the reading before, unless this one shows that to be wrong.
     boolean isRefuted = interval.contradicted || timeNs - earlyNs > interval.latestNs;
     boolean ranFast =
-        history.hasReadingBefore(monotonicNs) && interval.earliestNs < history.earliestAt(monotonicNs);
+        history.hasReadingBefore(monotonicNs)
+            && interval.earliestNs < history.earliestAt(monotonicNs);
     long earliestNs = interval.earliestNs - Records.MOMENT_GRAIN_NS;
     if (isRefuted) {
       spool.lowerEarliest(earliestNs);
     }
     long liftNs = isRefuted || ranFast ? Math.max(0, timeNs - earlyNs - earliestNs) : 0;
-    record.seal(timeNs, earlyNs, late.cover(Math.max(0, interval.latestNs - timeNs), timeNs), liftNs);
+    record.seal(
+        timeNs, earlyNs, late.cover(Math.max(0, interval.latestNs - timeNs), timeNs), liftNs);
   }
 
   private long finalTimeNs(RingReader.Cursor record) {

@@ -1,14 +1,11 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DataFrame.Asks;
-import io.slicewatch.wire.DropReason;
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
@@ -297,8 +294,8 @@ public final class Session extends Party {
   }
 
   /**
-   * Records are sealed by a reading that follows them, so a tick's frame waits for one, unless it can be tentative. If none has
-   * come by the next tick, the frame goes without those records.
+   * Records are sealed by a reading that follows them, so a tick's frame waits for one, unless it
+   * can be tentative. If none has come by the next tick, the frame goes without those records.
    */
   private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
     long nowNs = sender.nowNs();
@@ -318,7 +315,10 @@ public final class Session extends Party {
   /** Spares a crowded lane the question for the time. Returns whether that took every record. */
   private boolean sendTentatively(LaneConnection lane, long nowNs) {
     boolean isFree = budgetBytes() > 0 && !lane.isCongested() && !givesWay.getAsBoolean();
-    if (!lane.isCrowded() || !isFree || isAwaited() || !outbox.canBeTentative(nowNs, lane.creditNs())) {
+    if (!lane.isCrowded()
+        || !isFree
+        || isAwaited()
+        || !outbox.canBeTentative(nowNs, lane.creditNs())) {
       return false;
     }
     sendFrame(lane, true);

@@ -13,8 +13,8 @@ import io.slicewatch.wire.DropReason;
  * is whole. The shape holds the record's kind, its event type and why it was dropped.
  *
  * <p>The origin says when the event happened before anything lifted it: a {@link #moment}, which is
- * negative, or a time. Sealing replaces it with the error bounds. A spool of version 1 has none.
- * A record that is sealed <em>tentatively</em> has no late bound yet, and keeps its moment instead.
+ * negative, or a time. Sealing replaces it with the error bounds. A spool of version 1 has none. A
+ * record that is sealed <em>tentatively</em> has no late bound yet, and keeps its moment instead.
  */
 public final class Records {
   /** The body is the event's values. */

@@ -12,11 +12,18 @@ import java.util.random.RandomGenerator;
  * @param isCrowded whether each lane treats its sources as it would hundreds
  */
 public record Shape(
-    int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait, boolean isCrowded) {
+    int nodes,
+    int machines,
+    int lanes,
+    int shards,
+    long memoryBytes,
+    Duration sourceWait,
+    boolean isCrowded) {
   /** Four nodes on four machines, with the product's usual wait for a silent source. */
   public static final Shape PLAIN = new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(30));
 
-  public Shape(int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait) {
+  public Shape(
+      int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait) {
     this(nodes, machines, lanes, shards, memoryBytes, sourceWait, false);
   }
 

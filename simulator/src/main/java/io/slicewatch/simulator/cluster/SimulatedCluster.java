@@ -48,7 +48,11 @@ public final class SimulatedCluster {
     this.clusterId = world.newRandom().nextLong();
     long retentionNs = Settings.defaults(clusterId).verdictRetentionNs();
     Settings settings =
-        new Settings(clusterId, shape.sourceWait().toNanos(), retentionNs, shape.isCrowded() ? Map.of(Settings.CROWD, "1") : Map.of());
+        new Settings(
+            clusterId,
+            shape.sourceWait().toNanos(),
+            retentionNs,
+            shape.isCrowded() ? Map.of(Settings.CROWD, "1") : Map.of());
     this.map = ClusterMap.empty(settings).withVersion(-1);
     world.network().addObserver(this::observe);
     for (int node = 0; node < shape.nodes(); node++) {
