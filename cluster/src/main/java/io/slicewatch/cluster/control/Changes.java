@@ -56,7 +56,15 @@ final class Changes {
     suspended.keySet().removeAll(request.edited());
     ClusterMap slimmed = FileHistory.trim(slim(map));
     return withRevision(
-        begin(slimmed, files, request.edit(), drained, Map.of(), suspended, request.fresh(), map.level()),
+        begin(
+            slimmed,
+            files,
+            request.edit(),
+            drained,
+            Map.of(),
+            suspended,
+            request.fresh(),
+            map.level()),
         request.revision());
   }
 
@@ -68,7 +76,8 @@ final class Changes {
   /** Starts a change that raises the cluster's level. */
   static ClusterMap raiseLevel(ClusterMap map, int level) {
     Change last = map.inForce();
-    return begin(map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
+    return begin(
+        map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
   }
 
   /** Starts a change that adds lanes. */
@@ -104,7 +113,15 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> stopsNs,
       Map<String, String> suspended) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, retired, stopsNs, suspended, false, map.level());
+    return begin(
+        map,
+        map.inForce().ruleFiles(),
+        RuleEdit.NONE,
+        retired,
+        stopsNs,
+        suspended,
+        false,
+        map.level());
   }
 
   private static ClusterMap begin(
@@ -114,7 +131,8 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> earlyStopsNs,
       Map<String, String> suspended,
-      boolean fresh, int level) {
+      boolean fresh,
+      int level) {
     Change last = map.inForce();
     Change next =
         new Change(
@@ -130,7 +148,8 @@ final class Changes {
             false,
             true,
             true,
-            null, level);
+            null,
+            level);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

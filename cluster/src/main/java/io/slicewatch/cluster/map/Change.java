@@ -6,9 +6,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change of rules, lanes or level. Every lane logs a marker and reports its time; the controller then
- * fixes {@code effectiveNs}; every lane reports which event types it accepted before that time; and
- * then the change is in force.
+ * A change of rules, lanes or level. Every lane logs a marker and reports its time; the controller
+ * then fixes {@code effectiveNs}; every lane reports which event types it accepted before that
+ * time; and then the change is in force.
  *
  * @param number counts from 0, which is the cluster's founding
  * @param ruleFiles the text of the cluster's rules from this change on, by file name. Of an old
@@ -41,13 +41,14 @@ public record Change(
     boolean inForce,
     boolean adjusts,
     boolean placesByOwnKey,
-    @Nullable Revision revision, int level) {
+    @Nullable Revision revision,
+    int level) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
   /** Earlier releases stored no early stops, suspensions or level. */
-public Change {
-level = Math.max(level, Release.FIRST_LEVEL);
+  public Change {
+    level = Math.max(level, Release.FIRST_LEVEL);
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
     suspended = Objects.requireNonNullElse(suspended, Map.of());
   }
@@ -73,7 +74,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         inForce,
         true,
         true,
-        null, Release.highestLevel());
+        null,
+        Release.highestLevel());
   }
 
   /** The size of some rule files. */
@@ -103,7 +105,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         inForce,
         adjusts,
         placesByOwnKey,
-        newRevision, level);
+        newRevision,
+        level);
   }
 
   public Change decidedAt(long timeNs) {
@@ -120,7 +123,8 @@ level = Math.max(level, Release.FIRST_LEVEL);
         inForce,
         adjusts,
         placesByOwnKey,
-        revision, level);
+        revision,
+        level);
   }
 
   public Change putInForce(Set<String> types) {
@@ -137,6 +141,7 @@ level = Math.max(level, Release.FIRST_LEVEL);
         true,
         adjusts,
         placesByOwnKey,
-        revision, level);
+        revision,
+        level);
   }
 }
