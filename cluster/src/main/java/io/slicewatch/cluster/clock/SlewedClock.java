@@ -129,7 +129,7 @@ public final class SlewedClock implements ClusterClock {
   @Override
   public synchronized ClockReading reading(long stampNs, long receivedNs) {
     long nowNs = nowNs();
-    long halfNs = hasJustLeapt() ? leapNs / 2 : 0;
+    long halfNs = leapNs > 0 && hasJustLeapt() ? leapNs / 2 : 0;
     return new ClockReading(stampNs, receivedNs - halfNs, nowNs - halfNs, errorNs() + halfNs);
   }
 
@@ -171,8 +171,9 @@ public final class SlewedClock implements ClusterClock {
   /** How far this clock may be from the leader's, which is all that other nodes need to know. */
   synchronized long ownErrorNs() {
     long stoppedNs = stoppedNs();
-    long offsetNs = offsetAt(look());
-    return Math.max(highOffsetNs() + stoppedNs - offsetNs, offsetNs - lowOffsetNs() + disputeNs);
+    long offsetNs = offsetAt(lookedNs);
+    return Protocol.driftNs(lookedNs - boundedAtNs)
+        + Math.max(highOffsetNs + stoppedNs - offsetNs, offsetNs - lowOffsetNs + disputeNs);
   }
 
   @Override

@@ -65,7 +65,6 @@ final class Auditor {
 
   private boolean running;
   private long repairedEntries;
-  private long busyNs;
   private long lastScrubNs;
 
   /**
@@ -137,11 +136,11 @@ final class Auditor {
   void sweep() {
     site.chain().segments().forEach(this::reportIfCopied);
     long nowNs = site.context().monotonicNs();
+    long scrubNs = NS_PER_BYTE * site.folder().sizeBytes();
     long pauseNs =
-        Math.clamp(SCRUB_PAUSE_FACTOR * busyNs, LEAST_SCRUB_PAUSE_NS, MOST_SCRUB_PAUSE_NS);
+        Math.clamp(SCRUB_PAUSE_FACTOR * scrubNs, LEAST_SCRUB_PAUSE_NS, MOST_SCRUB_PAUSE_NS);
     if (ranges.isEmpty() && nowNs - lastScrubNs > pauseNs) {
       lastScrubNs = nowNs;
-      busyNs = 0;
       covered.forEach(epoch -> add(epoch, 0, Long.MAX_VALUE));
     }
   }
@@ -237,9 +236,7 @@ final class Auditor {
     if (range.next == offset) {
       range.next += entries.size();
     }
-    long paceNs = NS_PER_BYTE * entries.stream().mapToLong(entry -> entry.length + 64L).sum();
-    busyNs += paceNs;
-    pause(paceNs);
+    pause(NS_PER_BYTE * entries.stream().mapToLong(entry -> entry.length + 64L).sum());
   }
 
   private void pause(long ns) {

@@ -101,15 +101,18 @@ public final class FileDisk implements AutoCloseable {
     return writesDirectly;
   }
 
-  synchronized void enqueue(String path, PathQueue.Operation operation) {
-    PathQueue queue = queues.get(path);
-    if (queue == null) {
-      PathQueue started = new PathQueue(path, operations);
-      queues.put(path, started);
-      threads.execute(() -> started.drain(() -> takeWaiting(path, started)));
-      queue = started;
+  void enqueue(String path, PathQueue.Operation operation) {
+    PathQueue queue;
+    boolean isNew;
+    synchronized (this) {
+      isNew = !queues.containsKey(path);
+      queue = queues.computeIfAbsent(path, _ -> new PathQueue(path, operations));
+      queue.add(operation);
     }
-    queue.add(operation);
+    // A thread that was woken under the lock would go straight back to sleep, waiting for it.
+    if (isNew) {
+      threads.execute(() -> queue.drain(() -> takeWaiting(path, queue)));
+    }
   }
 
   private synchronized List<PathQueue.Operation> takeWaiting(String path, PathQueue queue) {

@@ -70,30 +70,29 @@ final class OpenFile implements DiskFile {
     requireOpen();
     size.accumulateAndGet(position + length, Math::max);
     if (position != gatheredUntil || gatheredUntil - gatheredFrom >= MOST_GATHERED_BYTES) {
-      enqueueGathered();
+      if (!gathered.isEmpty()) {
+        disk.enqueue(name, takeGathered());
+      }
       gatheredFrom = position;
     }
     gathered.add(ByteBuffer.wrap(bytes, offset, length));
     gatheredUntil = position + length;
   }
 
-  private void enqueueGathered() {
-    if (!gathered.isEmpty()) {
-      List<ByteBuffer> pieces = gathered;
-      long position = gatheredFrom;
-      boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
-      gathered = new ArrayList<>();
-      gatheredFrom = gatheredUntil;
-      disk.enqueue(
-          name,
-          queue -> {
-            if (isLarge && direct != null) {
-              DirectWrites.write(operations, channel(), direct, position, pieces);
-            } else {
-              writeToCache(queue, position, pieces);
-            }
-          });
-    }
+  /** Returns the operation that writes what has been gathered, which may be nothing. */
+  private PathQueue.Operation takeGathered() {
+    List<ByteBuffer> pieces = gathered;
+    long position = gatheredFrom;
+    boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
+    gathered = new ArrayList<>();
+    gatheredFrom = gatheredUntil;
+    return queue -> {
+      if (isLarge && direct != null) {
+        DirectWrites.write(operations, channel(), direct, position, pieces);
+      } else {
+        writeToCache(queue, position, pieces);
+      }
+    };
   }
 
   /**
@@ -170,8 +169,13 @@ final class OpenFile implements DiskFile {
 
   private void ask(PathQueue.Operation operation) {
     requireOpen();
-    enqueueGathered();
-    disk.enqueue(name, operation);
+    PathQueue.Operation writes = takeGathered();
+    disk.enqueue(
+        name,
+        queue -> {
+          writes.run(queue);
+          operation.run(queue);
+        });
   }
 
   private void requireOpen() {

@@ -98,6 +98,11 @@ abstract class FrameSplitter implements HeldBytes.Holder {
     }
   }
 
+  /** How much more must arrive, at least, before a half-read frame is whole. */
+  final int missingBytes() {
+    return stopped || partialBytes == 0 ? 0 : wantedBytes() - partialBytes;
+  }
+
   /** The size of the half-read frame with its length, as far as that is known. */
   private int wantedBytes() {
     return Integer.BYTES + (partialBytes < Integer.BYTES ? 0 : lengthAt(partial, 0));

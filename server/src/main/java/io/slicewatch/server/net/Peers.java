@@ -170,6 +170,11 @@ public final class Peers implements AutoCloseable {
     pinned.putAll(byNode);
   }
 
+  /** One of the loops that carry logs and routed events. */
+  public IoLoop firstDataLoop() {
+    return dataLoops.getFirst();
+  }
+
   public long clusterId() {
     return clusterId;
   }

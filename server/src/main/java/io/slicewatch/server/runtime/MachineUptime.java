@@ -12,6 +12,9 @@ public final class MachineUptime {
   private static final long PROMPT_NS = 200_000;
   private static final int MOST_TRIES = 5;
 
+  /** Neither the boot nor the namespace changes while a process runs. */
+  private static volatile @Nullable String knownBoot;
+
   private MachineUptime() {}
 
   /**
@@ -26,14 +29,17 @@ public final class MachineUptime {
 
   public static @Nullable Uptime read() {
     try {
-      String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-      String shifts = namespaceShifts();
+      String boot = knownBoot;
+      if (boot == null) {
+        boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip() + namespaceShifts();
+        knownBoot = boot;
+      }
       // Callers compare the result with clocks that they read next, so a slow reading is repeated.
       for (int tries = 1; ; tries++) {
         long startNs = System.nanoTime();
         String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
         Uptime uptime =
-            new Uptime(boot + shifts, new BigDecimal(seconds).movePointRight(9).longValue());
+            new Uptime(boot, new BigDecimal(seconds).movePointRight(9).longValue());
         if (System.nanoTime() - startNs < PROMPT_NS || tries == MOST_TRIES) {
           return uptime;
         }

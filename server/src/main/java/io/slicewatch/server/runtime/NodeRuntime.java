@@ -91,7 +91,7 @@ public final class NodeRuntime implements AutoCloseable {
       throw new IllegalStateException(address + " is running already");
     }
     if (!closed) {
-      ActorContext context = new ActorContext(this, address, workers.acquire(address), factory);
+      ActorContext context = new ActorContext(this, address, workers.acquire(address, peers.firstDataLoop()), factory);
       actors.put(address, context);
       context.start();
     }

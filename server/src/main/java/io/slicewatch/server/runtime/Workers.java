@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.EventExecutor;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.Dispatcher;
+import io.slicewatch.cluster.verdicts.VerdictRelay;
 import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.process.Threads;
 import java.util.Collections;
@@ -18,7 +20,8 @@ import java.util.Map;
  *
  * <ul>
  *   <li>The agent and the controller share the control loop, with the control links.
- *   <li>A service gets a socket loop of its own. So do logs, which share them past two for each
+ *   <li>Services that only pass messages on share a loop with links, which saves a wake-up each time.
+ *   <li>Any other service gets a socket loop of its own. So do logs, which share them past two for each
  *       core.
  *   <li>A shard gets a thread of its own at a low priority. The operating system shares the cores
  *       evenly between busy shards, and takes one back whenever a loop has work.
@@ -50,13 +53,19 @@ final class Workers {
     return control;
   }
 
-  synchronized EventExecutor acquire(Address address) {
+  synchronized EventExecutor acquire(Address address, IoLoop linkLoop) {
+    if (onlyPassesOn(address)) {
+      return linkLoop;
+    }
     Lease lease = leases.computeIfAbsent(address, _ -> new Lease(choose(address)));
     lease.actors++;
     return lease.thread;
   }
 
   synchronized void release(Address address) {
+    if (onlyPassesOn(address)) {
+      return;
+    }
     Lease lease = requireNonNull(leases.get(address));
     if (--lease.actors == 0) {
       leases.remove(address);
@@ -71,6 +80,10 @@ final class Workers {
   synchronized void stop() {
     control.stop();
     actorsByLoop.keySet().forEach(IoLoop::stop);
+  }
+
+  private static boolean onlyPassesOn(Address address) {
+    return address.equals(Dispatcher.address(address.node())) || address.equals(VerdictRelay.address(address.node()));
   }
 
   private EventExecutor choose(Address address) {
