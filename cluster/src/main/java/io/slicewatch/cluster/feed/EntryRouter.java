@@ -42,6 +42,7 @@ final class EntryRouter implements LaneRecords {
   private static final long INHERITED_TAG_NS = 40_000_000;
 
   private static final int MAX_DECLARATIONS = 1 << 16;
+  private static final int MAX_OF_POSTS = 16;
 
   /** What the routers of one feed share. */
   record Shared(
@@ -66,7 +67,7 @@ final class EntryRouter implements LaneRecords {
   private final Program program;
   private final Shared shared;
   private final IdentityHashMap<List<EventSchema>, Declarations> known = new IdentityHashMap<>();
-  private final IdentityHashMap<List<EventSchema>, Declarations> ofLastPost =
+  private final IdentityHashMap<List<EventSchema>, Declarations> ofLastPosts =
       new IdentityHashMap<>(1);
   private final Map<EventSchema, Plan> planBySchema = new HashMap<>();
   private final Map<PositionRange, Integer> indexByRange = new HashMap<>();
@@ -282,12 +283,12 @@ final class EntryRouter implements LaneRecords {
   }
 
   private Declarations declarations(LaneSource source) {
-    // Each post has a list of types of its own, which is of no use once the next has begun.
+    // The posts of each entry have lists of types of their own, which are of no use afterwards.
     IdentityHashMap<List<EventSchema>, Declarations> cache =
-        source.ref() == LaneSource.PASSING ? ofLastPost : known;
+        source.ref() == LaneSource.PASSING ? ofLastPosts : known;
     Declarations declarations = cache.get(source.schemas());
     if (declarations == null) {
-      if (source.ref() == LaneSource.PASSING || known.size() >= MAX_DECLARATIONS) {
+      if (cache.size() >= (source.ref() == LaneSource.PASSING ? MAX_OF_POSTS : MAX_DECLARATIONS)) {
         cache.clear();
       }
       if (planBySchema.size() >= Protocol.MAX_EVENT_TYPES) {

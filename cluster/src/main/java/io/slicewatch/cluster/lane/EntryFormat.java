@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.runtime.CompactForm;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Set;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -20,6 +24,11 @@ final class EntryFormat {
   private static final int NOTE = 3;
   private static final int GAP = 4;
   private static final int FRONTIER = 5;
+  private static final int COMPACT_NOTE = 6;
+
+  /** Each post has some of these notes. They are stored without names, so they must not change. */
+  private static final Set<Class<? extends Note>> COMPACT_NOTES =
+      Set.of(Note.Passing.class, Note.Wrote.class, Note.Opened.class, Note.Standing.class, Note.Claimed.class);
 
   // The flags of a refused event.
   private static final int WAS_EVENT = 1;
@@ -41,7 +50,8 @@ final class EntryFormat {
     /** An entry is larger only if it holds a large post, whose room is not kept afterwards. */
     private static final int KEPT_BYTES = 2 << 20;
 
-    private ByteWriter out = new ByteWriter(1 << 10);
+    private final Map<Note, byte[]> encodedTypes = new HashMap<>();
+private ByteWriter out = new ByteWriter(1 << 10);
 
     Writer() {
       out.writeByte(VERSION);
@@ -59,6 +69,7 @@ final class EntryFormat {
       byte[] entry = out.toArray();
       out = entry.length > KEPT_BYTES ? new ByteWriter(1 << 10) : out;
       out.clear();
+encodedTypes.clear();
       out.writeByte(VERSION);
       return entry;
     }
@@ -87,9 +98,17 @@ final class EntryFormat {
 
     @Override
     public void note(Note note) {
-      out.writeByte(NOTE);
+      boolean isCompact = COMPACT_NOTES.contains(note.getClass());
+out.writeByte(isCompact ? COMPACT_NOTE : NOTE);
       out.writeByte(Note.KINDS.indexOf(note.getClass()));
-      out.writeBytes(Codec.encode(note));
+      if (isCompact) {
+        byte[] bytes = CompactForm.encode((Record) note);
+        out.writeRaw(bytes, 0, bytes.length);
+      } else if (note instanceof Note.Types) {
+        out.writeBytes(encodedTypes.computeIfAbsent(note, Codec::encode));
+      } else {
+        out.writeBytes(Codec.encode(note));
+      }
     }
 
     @Override
@@ -126,16 +145,15 @@ final class EntryFormat {
     if (version > VERSION) {
       throw new IllegalStateException("a lane's entry has the unknown version " + version);
     }
-    while (in.hasMore()) {
+    Map<ByteBuffer, Note> decodedTypes = new HashMap<>();
+while (in.hasMore()) {
       int tag = in.readByte();
       switch (tag) {
         case EVENTS -> readEvents(in, sink);
         case REFUSED -> sink.refused(in.readCount(), readRefused(in, version));
-        case NOTE -> {
-          Class<? extends Note> kind = Note.KINDS.get(in.readByte());
-          sink.note(Codec.decode(in.readBytes(), kind));
-        }
-        case GAP -> {
+        case NOTE -> sink.note(readNote(in, decodedTypes));
+        case COMPACT_NOTE -> sink.note(CompactForm.decode(in, Note.KINDS.get(in.readByte())));
+case GAP -> {
           int length = in.readCount();
           sink.gap(GapNotice.decode(entry, in.skip(length), length));
         }
@@ -143,6 +161,15 @@ final class EntryFormat {
         default -> throw new IllegalStateException("a lane's entry has the unknown tag " + tag);
       }
     }
+  }
+
+  /** Each post lists its types, and the posts of one entry have few different lists. */
+  private static Note readNote(ByteReader in, Map<ByteBuffer, Note> decodedTypes) {
+    Class<? extends Note> kind = Note.KINDS.get(in.readByte());
+    byte[] bytes = in.readBytes();
+    return kind == Note.Types.class
+        ? decodedTypes.computeIfAbsent(ByteBuffer.wrap(bytes), _ -> Codec.decode(bytes, kind))
+        : Codec.decode(bytes, kind);
   }
 
   private static void readEvents(ByteReader in, RecordSink sink) {

@@ -179,19 +179,23 @@ public record Post(
 
     /** How many records its first few lines come from. */
     int recordsOf(int count) {
-      return (int) IntStream.range(0, count).filter(this::startsRecord).count();
+      int records = 0;
+for (int line = 0; line < count; line++) {
+records += startsRecord(line) ? 1 : 0;
+}
+return records;
     }
 
     /** How many lines its first few records have. */
     int linesOf(long records) {
-      return IntStream.range(0, lines.size())
-          .filter(this::startsRecord)
-          .skip(records)
-          .findFirst()
-          .orElse(lines.size());
+      int line = 0;
+      for (long left = records; line < lines.size() && (!startsRecord(line) || left-- > 0); ) {
+        line++;
+      }
+      return line;
     }
 
-    private boolean startsRecord(int line) {
+private boolean startsRecord(int line) {
       return line == 0 || lines.get(line).number != lines.get(line - 1).number;
     }
 
@@ -313,11 +317,16 @@ public record Post(
 
   /** Whether any line's time or tag lies after one time, and no later than another. */
   boolean hasTimeIn(long afterNs, long untilNs) {
-    return parts.stream()
-        .flatMap(part -> part.lines.stream())
-        .mapToLong(line -> Math.max(line.timeNs, line.tagNs + 1))
-        .anyMatch(timeNs -> timeNs > afterNs && timeNs <= untilNs);
-  }
+    for (Part part : parts) {
+      for (Line line : part.lines) {
+        long timeNs = Math.max(line.timeNs, line.tagNs + 1);
+        if (timeNs > afterNs && timeNs <= untilNs) {
+          return true;
+        }
+      }
+    }
+    return false;
+}
 
   int records() {
     return parts.stream().mapToInt(Part::records).sum();

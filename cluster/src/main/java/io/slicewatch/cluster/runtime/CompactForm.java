@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.runtime;
 
+import java.util.function.Supplier;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.slicewatch.engine.ByteReader;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -17,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How values of one type are written without names: a record's components in their order, numbers
- * as varints, and arrays, text, lists and maps behind their sizes. Each value that could be null
+ * as varints, and arrays, text, collections and maps behind their sizes. Each value that could be null
  * has a byte before it that says whether it is.
  */
-final class CompactForm {
+public final class CompactForm {
   private static final ClassValue<CompactForm> OF_RECORDS =
       new ClassValue<>() {
         @Override
@@ -82,7 +86,9 @@ final class CompactForm {
           (value, out) -> out.fields().writeVarint(((Enum<?>) value).ordinal()),
           in -> constants[in.readCount()]);
     } else if (type instanceof ParameterizedType list && list.getRawType().equals(List.class)) {
-      return ofList(of(list.getActualTypeArguments()[0]));
+      return ofCollection(of(list.getActualTypeArguments()[0]), ArrayList::new);
+    } else if (type instanceof ParameterizedType set && set.getRawType().equals(Set.class)) {
+      return ofCollection(of(set.getActualTypeArguments()[0]), LinkedHashSet::new);
     } else if (type instanceof ParameterizedType map && map.getRawType().equals(Map.class)) {
       return ofMap(of(map.getActualTypeArguments()[0]), of(map.getActualTypeArguments()[1]));
     }
@@ -93,6 +99,16 @@ final class CompactForm {
     return simple;
   }
 
+  public static byte[] encode(Record value) {
+    PartsWriter out = new PartsWriter();
+    OF_RECORDS.get(value.getClass()).write(value, out);
+    return out.joined();
+  }
+
+  public static <T> T decode(ByteReader in, Class<T> type) {
+    return type.cast(OF_RECORDS.get(type).read(in));
+  }
+
   void write(Object value, PartsWriter out) {
     writer.accept(value, out);
   }
@@ -101,16 +117,16 @@ final class CompactForm {
     return reader.apply(in);
   }
 
-  private static CompactForm ofList(CompactForm item) {
+  private static CompactForm ofCollection(CompactForm item, Supplier<Collection<Object>> empty) {
     return new CompactForm(
         (value, out) -> {
-          out.fields().writeVarint(((List<?>) value).size());
-          for (Object each : (List<?>) value) {
+          out.fields().writeVarint(((Collection<?>) value).size());
+          for (Object each : (Collection<?>) value) {
             item.write(each, out);
           }
         },
         in -> {
-          List<Object> items = new ArrayList<>();
+          Collection<Object> items = empty.get();
           for (int left = in.readCount(); left > 0; left--) {
             items.add(item.read(in));
           }

@@ -33,10 +33,15 @@ public final class ClusterAccess {
   private static final long FIRST_RESEND_NS = 300_000_000;
   private static final Duration MAP_CHECK = Duration.ofMillis(50);
 
-  private final NodeRuntime runtime;
+  private static final long RECENT_NS = 10_000_000;
+
+private record DatedView(Reply.NodeView view, long askedNs) {}
+
+private final NodeRuntime runtime;
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
+ private volatile @Nullable DatedView lastReadyView;
 
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;
@@ -104,6 +109,21 @@ public final class ClusterAccess {
       throw HttpFailure.elsewhere("this node is not ready: " + view.notReady());
     }
     return view;
+  }
+
+  /** The same, but perhaps some milliseconds old, so that a stream of posts seldom asks for it. */
+  Reply.NodeView recentReadyView() {
+    long nowNs = System.nanoTime();
+    DatedView last = lastReadyView;
+    if (last == null || nowNs - last.askedNs > RECENT_NS || !isOfNewestMap(last.view)) {
+      last = new DatedView(readyView(), nowNs);
+      lastReadyView = last;
+    }
+    return last.view;
+  }
+
+  private boolean isOfNewestMap(Reply.NodeView view) {
+    return view.map() != null && view.map().version() >= map().version();
   }
 
   /** The view of a node that knows the rules. One that is starting would seem to have none. */

@@ -139,7 +139,7 @@ final class EventRoutes {
 
   /** The time by which a post's lines are read if they have none. */
   private long untimedNs(Call call, PostOptions options, Readings rules) {
-    long nowNs = requireNonNull(cluster.readyView().services()).clock().nowNs();
+    long nowNs = requireNonNull(cluster.recentReadyView().services()).clock().nowNs();
     long waitedNs = options.onArrival() ? 0 : System.nanoTime() - call.arrival().readNs();
     return rules.untimedNs(nowNs - waitedNs);
   }
@@ -301,7 +301,7 @@ final class EventRoutes {
   private Readings readings(int leastChange) {
     long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
     while (true) {
-      Reply.NodeView view = cluster.readyView();
+      Reply.NodeView view = cluster.recentReadyView();
       ClusterClock clock = requireNonNull(view.services()).clock();
       Readings newest = newestReadings(view);
       boolean isBehind = newest.change() < leastChange;

@@ -70,7 +70,7 @@ record PostOptions(
         numbered == (incarnation != null) && (!numbered || source != null),
         "sequence goes with source and incarnation, which is any text that is new each time that the numbering starts again");
     String close = Objects.requireNonNullElse(call.parameter("close"), "false");
-    require(close.matches("true|false|pause"), "close must be true, false or pause");
+    require(List.of("true", "false", "pause").contains(close), "close must be true, false or pause");
     boolean closes = close.equals("true");
     boolean pauses = close.equals("pause");
     long promiseNs =
@@ -159,7 +159,7 @@ record PostOptions(
 
   private static boolean flag(Call call, String name) {
     String text = Objects.requireNonNullElse(call.parameter(name), "false");
-    require(text.matches("true|false"), name + " must be true or false");
+    require(text.equals("true") || text.equals("false"), name + " must be true or false");
     return text.equals("true");
   }
 

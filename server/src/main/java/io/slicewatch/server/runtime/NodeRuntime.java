@@ -36,11 +36,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final Peers peers;
   private final Listeners listeners = new Listeners();
   private final Map<Address, ActorContext> actors = new ConcurrentHashMap<>();
-  private final Map<Long, CompletableFuture<Message>> callers = new ConcurrentHashMap<>();
+  private final Callers callers = new Callers();
   private final LongAdder droppedMessages = new LongAdder();
-
-  /** Starts at random, so that a late reply to an earlier process finds no caller. */
-  private final AtomicLong nextCaller = new AtomicLong(SEEDS.nextLong());
 
   private boolean closed;
 
@@ -103,14 +100,9 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Sends a message from outside the actors. The first reply completes the future. */
   public CompletableFuture<Message> ask(Address to, Message message, Duration timeout) {
-    long caller = nextCaller.incrementAndGet();
     CompletableFuture<Message> reply = new CompletableFuture<>();
-    callers.put(caller, reply);
-    var _ =
-        reply
-            .orTimeout(timeout.toNanos(), NANOSECONDS)
-            .whenComplete((_, _) -> callers.remove(caller));
-    send(new Address(node, Address.Kind.CALLER, caller), to, message);
+long caller = callers.add(reply, timeout);
+send(new Address(node, Address.Kind.CALLER, caller), to, message);
     return reply;
   }
 
@@ -136,7 +128,7 @@ public final class NodeRuntime implements AutoCloseable {
     if (to.node() != node) {
       peers.send(new Envelope(from, to, message));
     } else if (to.kind() == Address.Kind.CALLER) {
-      answer(to, message);
+      callers.answer(to.id(), message);
     } else {
       ActorContext actor = actors.get(to);
       if (actor != null) {
@@ -163,7 +155,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   private void receive(Envelope envelope, int sizeBytes) {
     if (envelope.to().kind() == Address.Kind.CALLER) {
-      answer(envelope.to(), envelope.message());
+      callers.answer(envelope.to().id(), envelope.message());
       return;
     }
     ActorContext actor = actors.get(envelope.to());
@@ -172,10 +164,4 @@ public final class NodeRuntime implements AutoCloseable {
     }
   }
 
-  private void answer(Address caller, Message reply) {
-    CompletableFuture<Message> waiting = callers.get(caller.id());
-    if (waiting != null) {
-      waiting.complete(reply);
-    }
-  }
 }
