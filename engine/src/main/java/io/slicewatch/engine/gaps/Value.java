@@ -16,7 +16,7 @@ import java.util.Map;
  */
 public record Value(long low, long high, String text) {
   public static final Value FALSE = of(0);
-  static final Value TRUE = of(1);
+  public static final Value TRUE = of(1);
 
   /** Either bool, and also any text. */
   static final Value EITHER = between(0, 1);

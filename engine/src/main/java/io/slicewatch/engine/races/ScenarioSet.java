@@ -22,7 +22,11 @@ final class ScenarioSet {
     int likeness = scenario.likeness();
     for (int i = 0; i < members.size(); i++) {
       if (likenesses[i] == likeness && members.get(i).resembles(scenario)) {
-        Scenario old = members.set(i, members.get(i).join(scenario));
+        Scenario old = members.get(i);
+        if (!old.hasFailed() && old.covers(scenario)) {
+          return false;
+        }
+        members.set(i, old.join(scenario));
         return !old.covers(scenario) || !old.failures().equals(members.get(i).failures());
       }
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
@@ -49,6 +50,9 @@ final class ScenarioSteps {
   /** The triggers that can start a deadline from an older step's time. */
   private final BitSet startingFromOld;
 
+  /** The states from which no line reads a variable, so that instances there differ in none. */
+  private final BitSet ignoringVariables = new BitSet();
+
   /** The glimpse is scratch space, which all rules of an engine may share. */
   ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
     this.rule = rule;
@@ -66,6 +70,9 @@ final class ScenarioSteps {
     this.startingFromOld = StoredTimes.startingFromOld(rule.written());
     this.storesTimes = rule.written().storesTimes();
     this.keepsErrors = StoredTimes.keepsErrors(rule.written());
+    if (declared.count() > 0 && !storesTimes) {
+      ignoringVariables.or(Reach.neverReadingVariables(rule.rule()));
+    }
     this.frame = glimpse.frame;
     frame.fresh(declared);
     this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
@@ -77,7 +84,7 @@ final class ScenarioSteps {
     InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
     for (int level = 0; level < instances.length; level++) {
       engine.glimpse(rule.index(), binding.project(levels[level]), glimpse);
-      instances[level] = InstanceState.of(glimpse, declared, held(glimpse.storedErrorNs));
+      instances[level] = plain(InstanceState.of(glimpse, declared, held(glimpse.storedErrorNs)));
     }
     return new Scenario(instances, List.of());
   }
@@ -288,9 +295,15 @@ final class ScenarioSteps {
     return reached;
   }
 
-  private static Scenario after(
+  private InstanceState plain(InstanceState instance) {
+    return instance.isLive() && ignoringVariables.get(instance.state())
+        ? new InstanceState(instance.state(), fresh.variables(), instance.deadline())
+        : instance;
+  }
+
+  private Scenario after(
       Scenario scenario, int level, InstanceState instance, @Nullable Line line, Failure failure) {
-    Scenario changed = scenario.with(level, instance);
+    Scenario changed = scenario.with(level, plain(instance));
     return line != null && line.fails() && level == scenario.top()
         ? changed.failing(failure)
         : changed;

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.gaps.Value;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * joined, and only the root's fields count.
  */
 final class Group extends Due {
-  /** What a group takes on the heap. */
-  static final int HEAP_BYTES = 160;
-
   final int id;
   final Family family;
   final Row move = new Row();
@@ -43,9 +42,42 @@ final class Group extends Due {
 
   @Nullable Group next;
 
-  Group(int id, Family family) {
+  /**
+   * For each variable that is a number, no member has less than the one entry or more than the next.
+   * A member that leaves narrows neither.
+   */
+  private final long[] ranges;
+
+  Group(int id, Family family, int numbers) {
     this.id = id;
     this.family = family;
+    this.ranges = new long[2 * numbers];
+    emptyRanges();
+  }
+
+  /** What a group takes on the heap. */
+  static int heapBytes(int numbers) {
+    return 184 + 2 * Long.BYTES * numbers;
+  }
+
+  /** Each member's numbers must then be {@linkplain #widen added} again. */
+  void emptyRanges() {
+    Arrays.setAll(ranges, at -> at % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
+  }
+
+  void widen(int number, long least, long greatest) {
+    ranges[2 * number] = Math.min(ranges[2 * number], least);
+    ranges[2 * number + 1] = Math.max(ranges[2 * number + 1], greatest);
+  }
+
+  void widen(Group joining) {
+    for (int at = 0; at < ranges.length; at += 2) {
+      widen(at / 2, joining.ranges[at], joining.ranges[at + 1]);
+    }
+  }
+
+  Value range(int number) {
+    return Value.between(ranges[2 * number], ranges[2 * number + 1]);
   }
 
   Group root() {

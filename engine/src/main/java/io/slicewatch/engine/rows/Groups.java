@@ -75,10 +75,10 @@ final class Groups {
     int slot = RowLayout.isOverflowed(address) ? family.idleSlot() : RowLayout.state(address);
     Group group = family.groups[slot];
     if (group == null || group.moved) {
-      group = new Group(groups.reserve(), family);
+      group = new Group(groups.reserve(), family, table.layout.numberCount());
       groups.put(group.id, group);
       family.attach(group, slot);
-      store.kinBytes += Group.HEAP_BYTES;
+      store.kinBytes += Group.heapBytes(table.layout.numberCount());
       group.head = ref;
     } else {
       kin.setNext(store.address(group.tail), ref);
@@ -90,6 +90,14 @@ final class Groups {
     group.weight += weight;
     group.digest += weight * table.storedDigestFactor(address);
     family.size++;
+    widenRanges(group, address);
+  }
+
+  void widenRanges(Group group, long address) {
+    for (int number = 0; number < table.layout.numberCount(); number++) {
+      long value = table.layout.number(address, number);
+      group.widen(number, value, value);
+    }
   }
 
   /** Takes a row out of its group, and returns its family, which may now be empty. */
@@ -176,7 +184,7 @@ final class Groups {
 
   void clear() {
     store.endedGroups.removeIf(group -> kin.equals(group.family.kin));
-    store.kinBytes -= (long) groups.size() * Group.HEAP_BYTES;
+    store.kinBytes -= (long) groups.size() * Group.heapBytes(table.layout.numberCount());
   }
 
   private Group unite(Group one, Group other) {
@@ -203,13 +211,14 @@ final class Groups {
     root.size += child.size;
     root.weight += child.weight;
     root.digest += child.digest;
+root.widen(child);
     return root;
   }
 
   private void release(Group named) {
     for (Group group = named; group != null && --group.holders == 0; group = group.parent) {
       groups.remove(group.id);
-      store.kinBytes -= Group.HEAP_BYTES;
+      store.kinBytes -= Group.heapBytes(table.layout.numberCount());
     }
   }
 

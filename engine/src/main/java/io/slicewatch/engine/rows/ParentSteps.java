@@ -105,7 +105,9 @@ final class ParentSteps {
     for (int left = interruptions.sliceRows(); left > 0 && ref != NONE; left--) {
       boolean reads = countRead(kin.table, ref);
       int listed = ref;
-      ref = kin.next(store.address(ref));
+      long address = store.address(ref);
+      kin.groups.widenRanges(kin.groups.root(kin.mark(address)), address);
+      ref = kin.next(address);
       addMember(listed);
       if (reads && interruptions.isDue(kin.table.run)) {
         break;
@@ -123,11 +125,16 @@ final class ParentSteps {
     return isCold;
   }
 
-  /** Has the groups of one of a family's slots listed. */
-  private void listLater(@Nullable Group first) {
+  private void listSlotLater(@Nullable Group first) {
     for (Group group = first; group != null; group = group.next) {
-      unlisted.add(group.head);
+      listLater(group);
     }
+  }
+
+  /** Listing a group also finds its ranges anew, without those of the members that have left. */
+  private void listLater(Group group) {
+    group.emptyRanges();
+    unlisted.add(group.head);
   }
 
   /**
@@ -181,7 +188,7 @@ final class ParentSteps {
     if (kin.groups.areCurrent()) {
       moveGroups(kin.family(found), route);
     } else {
-      Arrays.stream(kin.family(found).groups).forEach(this::listLater);
+      Arrays.stream(kin.family(found).groups).forEach(this::listSlotLater);
     }
   }
 
@@ -194,24 +201,53 @@ final class ParentSteps {
         continue;
       }
       Line[] lines = route.lines(state);
-      boolean alike = treatAllAlike(lines);
-      Line line = alike ? frame.step(lines) : null;
-      boolean moves = line != null && line.target() != Line.STAY;
-      if (!alike
-          || (line == null ? frame.overflowed() : line.fails())
-          || (moves && !isWorthMoving(first, kin.leastMovedRows()))) {
-        listLater(first);
-      } else if (line != null && moves) {
-        moving.add(kin.groups.gather(first));
-        targets.push(line.target());
+      if (!treatAllAlike(lines)) {
+        weighByRanges(first, route, lines);
+        continue;
+      }
+      Line line = frame.step(lines);
+      if (line != null) {
+        takeTogether(first, line);
+      } else if (frame.overflowed()) {
+        listSlotLater(first);
       }
     }
-    // No group arrives in a state until all that are leaving it have left.
+// No group arrives in a state until all that are leaving it have left.
     while (!moving.isEmpty()) {
       int target = targets.pop();
       long deadlineNs =
           target == Line.DONE ? Timer.NEVER : route.rule().timer(target).fixedDeadlineNs(timeNs);
       kin.groups.move(moving.removeLast(), target, deadlineNs, timeNs, cause);
+    }
+  }
+
+  /** Where lines read or set variables, the members of a slot may yet all take one that does not. */
+  private void weighByRanges(Group first, Route route, Line[] lines) {
+    GroupGuards guards = stepper.groupGuards(route);
+    int taken = guards.lineOfAll(first, lines);
+    for (Group group = first.next; group != null && taken != GroupGuards.UNDECIDED; group = group.next) {
+      taken = guards.lineOfAll(group, lines) == taken ? taken : GroupGuards.UNDECIDED;
+    }
+    if (taken == lines.length) {
+      return;
+    }
+    Line line = taken == GroupGuards.UNDECIDED ? null : lines[taken];
+    if (line == null || line.sets() || (line.target() >= 0 && route.rule().timer(line.target()).isComputed())) {
+      listSlotLater(first);
+    } else {
+      takeTogether(first, line);
+    }
+  }
+
+  /** Has all the members of a slot take a line that sets nothing and computes no deadline. */
+  private void takeTogether(Group first, Line line) {
+    Kin kin = first.family.kin;
+    boolean moves = line.target() != Line.STAY;
+    if (line.fails() || (moves && !isWorthMoving(first, kin.leastMovedRows()))) {
+      listSlotLater(first);
+    } else if (moves) {
+      moving.add(kin.groups.gather(first));
+      targets.push(line.target());
     }
   }
 

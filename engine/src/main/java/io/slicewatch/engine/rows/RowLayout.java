@@ -160,6 +160,15 @@ final class RowLayout {
     return offset;
   }
 
+  int numberCount() {
+    return numbers.length;
+  }
+
+  /** Reads one of the variables that are numbers, counting only those. */
+  long number(long row, int number) {
+    return Memory.getLong(row + numbersOffset + (long) number * Long.BYTES);
+  }
+
   int numberBytes() {
     return linksOffset - numbersOffset;
   }

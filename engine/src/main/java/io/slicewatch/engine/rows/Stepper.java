@@ -46,6 +46,11 @@ final class Stepper {
     block = events;
   }
 
+  /** For the event that is being applied. */
+  GroupGuards groupGuards(Route route) {
+    return new GroupGuards(route, block, event);
+  }
+
   /** Applies an event that the gap hooks have an interest in. Earlier timers must have fired. */
   void applyWatched(Plan plan, DecodedEvents events, long match) {
     isWatched = true;

@@ -1,5 +1,7 @@
 package io.slicewatch.rules.ast;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.function.Predicate;
@@ -23,5 +25,24 @@ public final class Reach {
       }
     }
     return reached;
+  }
+
+  /** Returns the states from which no line or deadline that reads a variable can be reached. */
+  public static BitSet neverReadingVariables(Rule rule) {
+    BitSet reading = new BitSet();
+    for (int index = 0; index < rule.states().size(); index++) {
+      State state = rule.states().get(index);
+      List<Expr> parts = new ArrayList<>();
+      state.transitions().forEach(line -> line.forEachExpr(parts::add));
+      reading.set(
+          index,
+          state.deadline() instanceof Deadline.At
+              || parts.stream().anyMatch(Expr.VariableRef.class::isInstance));
+    }
+    BitSet never = new BitSet();
+    for (int index = 0; index < rule.states().size(); index++) {
+      never.set(index, !from(rule, index, _ -> true).intersects(reading));
+    }
+    return never;
   }
 }

@@ -177,6 +177,11 @@ public final class Line {
     return readsVariables;
   }
 
+  /** Whether a step that tries the lines from this one may be {@linkplain Frame#isLarge large}. */
+  public boolean mayBeLarge() {
+    return limit != null;
+  }
+
   /** Whether the guard, a value or the message depends on the event's fields. */
   public boolean readsFields() {
     return readsFields;
