@@ -11,7 +11,6 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.security.Guard;
-import io.slicewatch.server.security.Role;
 import java.time.Duration;
 import java.util.Set;
 
@@ -48,7 +47,7 @@ final class Revocations {
    * hears of no revocations, and so serves nobody.
    */
   void catchUp(Route route) {
-    if (route.role() == Role.ADMIN) {
+    if (route.isOrder()) {
       Address agent = Address.agent(cluster.node());
       Message reply =
           ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));

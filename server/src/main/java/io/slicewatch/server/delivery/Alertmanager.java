@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -170,6 +171,7 @@ final class Alertmanager implements Receiver {
         Alert alert = newAlert(group.rule(), group.id(), sentUpTo);
         alert.labels.putAll(
             Map.of("verdict", "violation", "owner", group.owner(), "severity", group.severity()));
+        alert.labels.put("team", TeamNames.teamOf(group.rule()));
         alert.labels.put("until", Long.toString(group.until()));
         alert.annotations.put("summary", "Withdrawn, or counted in a newer alert");
         ending.add(alert);
@@ -373,6 +375,7 @@ final class Alertmanager implements Receiver {
     alert.labels.put("rule", name.equals(rule.name()) ? "" : rule.name());
     alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
     alert.labels.put("owner", rule.owner());
+    alert.labels.put("team", TeamNames.teamOf(rule.name()));
     alert.labels.put("severity", rule.severity());
     alert.page = "alerts?rule=" + URLEncoder.encode(rule.name(), UTF_8);
     alert.annotations.put("runbook_url", rule.runbook());
