@@ -6,9 +6,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change of rules or lanes. Every lane logs a marker and reports its time; the controller then
- * fixes {@code effectiveNs}; every lane reports which event types it accepted before that time; and
- * then the change is in force.
+ * A change of rules, lanes or level. Every lane logs a marker and reports its time; the controller
+ * then fixes {@code effectiveNs}; every lane reports which event types it accepted before that
+ * time; and then the change is in force.
  *
  * @param number counts from 0, which is the cluster's founding
  * @param ruleFiles the text of the cluster's rules from this change on, by file name. Of an old
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
  * @param revision null if the cluster made this change by itself, or an earlier release stored it
+ * @param level the cluster's {@linkplain Release level} from this change on
  */
 public record Change(
     int number,
@@ -40,12 +41,14 @@ public record Change(
     boolean inForce,
     boolean adjusts,
     boolean placesByOwnKey,
-    @Nullable Revision revision) {
+    @Nullable Revision revision,
+    int level) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  /** Earlier releases stored no early stops or suspensions. */
+  /** Earlier releases stored no early stops, suspensions or level. */
   public Change {
+    level = Math.max(level, Release.FIRST_LEVEL);
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
     suspended = Objects.requireNonNullElse(suspended, Map.of());
   }
@@ -71,7 +74,8 @@ public record Change(
         inForce,
         true,
         true,
-        null);
+        null,
+        Release.highestLevel());
   }
 
   /** The size of some rule files. */
@@ -101,7 +105,8 @@ public record Change(
         inForce,
         adjusts,
         placesByOwnKey,
-        newRevision);
+        newRevision,
+        level);
   }
 
   public Change decidedAt(long timeNs) {
@@ -118,7 +123,8 @@ public record Change(
         inForce,
         adjusts,
         placesByOwnKey,
-        revision);
+        revision,
+        level);
   }
 
   public Change putInForce(Set<String> types) {
@@ -135,6 +141,7 @@ public record Change(
         true,
         adjusts,
         placesByOwnKey,
-        revision);
+        revision,
+        level);
   }
 }

@@ -4,15 +4,23 @@ import io.slicewatch.wire.DataFrame.Asks;
 
 /**
  * Decides which of a source's frames ask for an acknowledgement. Sending one costs a lane more than
- * reading a frame, so that is once a second, unless something waits for records not yet asked for.
- * A source that keeps asking for the time gets acknowledgements with it, and so asks for none.
+ * reading a frame, so that is about once a second, unless something waits for records not yet asked
+ * for. A source that keeps asking for the time gets acknowledgements with it, and so asks for none.
  */
 final class AckRequests {
   private static final long INTERVAL_NS = 900_000_000;
 
+  /** A source that would hear of a failover from the backup needs one only to read the clock. */
+  private static final long LONGEST_INTERVAL_NS = 1_750_000_000;
+
   private final Sender sender;
   private final Outbox outbox;
   private long askedNs;
+
+  /** The sequence number after the last frame that asked. */
+  private long askingFrameEnd;
+
+  /** How far the acknowledgements that have been asked for will reach. */
   private long askedSequence;
 
   AckRequests(Sender sender, Outbox outbox) {
@@ -31,18 +39,34 @@ final class AckRequests {
     askedSequence = outbox.acknowledgedSequence();
   }
 
+  /** The lane has passed over the frames from a sequence number on, and what they asked for. */
+  void passedOver(long fromSequence) {
+    if (askingFrameEnd > fromSequence) {
+      askedNs -= LONGEST_INTERVAL_NS;
+      askingFrameEnd = fromSequence;
+      askedSequence = Math.min(askedSequence, fromSequence);
+    }
+  }
+
   /** An acknowledgement has come that was not asked for. */
   void cameUnasked() {
     askedNs = sender.nowNs();
   }
 
   /** Returns what the frame that has just been filled asks for. */
-  Asks next(boolean awaited) {
+  Asks next(boolean awaited, LaneConnection lane) {
+    boolean isRelaxed = lane.isCrowded() && lane.hasStandby() && !awaited;
+    long intervalNs =
+        isRelaxed ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs()) : INTERVAL_NS;
     boolean urgent = awaited && outbox.nextSequence() > askedSequence;
-    if (!urgent && sender.nowNs() - askedNs < INTERVAL_NS) {
+    if (!urgent && sender.nowNs() - askedNs < intervalNs) {
       return Asks.NOTHING;
     }
     askedNs = sender.nowNs();
+    askingFrameEnd = outbox.nextSequence();
+    if (isRelaxed) {
+      return Asks.FOR_EARLIER_FRAMES;
+    }
     askedSequence = outbox.nextSequence();
     return urgent ? Asks.URGENTLY : Asks.ROUTINELY;
   }

@@ -130,6 +130,20 @@ final class LaneConnection implements Platform.Listener {
     return creditNs;
   }
 
+  /** Returns the time between frames. */
+  long periodNs() {
+    return periodNs;
+  }
+
+  /** Returns whether the lane has asked for fewer frames, as it does if they are its main cost. */
+  boolean isCrowded() {
+    return periodNs > Protocol.PERIOD_NS;
+  }
+
+  boolean hasStandby() {
+    return !standby.parkedAt().isEmpty();
+  }
+
   boolean isCongested() {
     return socket == null || socket.isCongested();
   }
@@ -243,8 +257,8 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void doubtPrimary() {
-    if (standby.parkedAt().isEmpty()
-        || platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS) {
+    if (platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS
+        || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
   }
@@ -300,9 +314,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean awaitsPromotion() {
-    return !address.isEmpty()
-        && address.equals(standby.parkedAt())
-        && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
+    return standby.leadsTo(address) && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
   }
 
   /**
@@ -371,6 +383,7 @@ final class LaneConnection implements Platform.Listener {
       // Even a lane that can commit nothing tells the time, its credit and its backup.
       awaitsReply &=
           reply instanceof Reply.Time
+              || reply instanceof Reply.SendAgain
               || reply instanceof Reply.Credit
               || reply instanceof Reply.StandByAt;
       dispatch(reply);
@@ -402,10 +415,12 @@ final class LaneConnection implements Platform.Listener {
         reportStandby();
       }
     } else if (reply instanceof Reply.StandByAt backup) {
-      standby.follow(backup.address());
+      standby.follow(backup);
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
       observe(time.clock());
+    } else if (reply instanceof Reply.SendAgain again) {
+      observe(again.clock());
     } else if (reply instanceof Reply.AskTime ask) {
       tellTime(ask);
     } else if (reply instanceof Reply.Move move) {
