@@ -200,12 +200,14 @@ final class Upkeep {
   }
 
   private ClusterMap suspendRunaways(ClusterMap map) {
-    Set<String> rules = history.rulesToSuspend(map);
-    if (rules.isEmpty() || Changes.isPending(map)) {
+    Map<String, String> reasons = history.rulesToSuspend(map);
+    if (reasons.isEmpty() || Changes.isPending(map)) {
       return map;
     }
-    note("suspend " + String.join(", ", rules) + ", for more work than a rule's share");
-    return Changes.suspend(map, rules, "it fell 30 s behind, with more work than a rule's share");
+    String reason = reasons.values().iterator().next();
+    reasons.values().retainAll(Set.of(reason));
+    note("suspend " + String.join(", ", reasons.keySet()) + ": " + reason);
+    return Changes.suspend(map, reasons.keySet(), reason);
   }
 
   private ClusterMap enforceQuotas(ClusterMap map) {

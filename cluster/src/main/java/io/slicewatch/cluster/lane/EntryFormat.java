@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.runtime.CompactForm;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Set;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -28,7 +28,12 @@ final class EntryFormat {
 
   /** Each post has some of these notes. They are stored without names, so they must not change. */
   private static final Set<Class<? extends Note>> COMPACT_NOTES =
-      Set.of(Note.Passing.class, Note.Wrote.class, Note.Opened.class, Note.Standing.class, Note.Claimed.class);
+      Set.of(
+          Note.Passing.class,
+          Note.Wrote.class,
+          Note.Opened.class,
+          Note.Standing.class,
+          Note.Claimed.class);
 
   // The flags of a refused event.
   private static final int WAS_EVENT = 1;
@@ -51,7 +56,7 @@ final class EntryFormat {
     private static final int KEPT_BYTES = 2 << 20;
 
     private final Map<Note, byte[]> encodedTypes = new HashMap<>();
-private ByteWriter out = new ByteWriter(1 << 10);
+    private ByteWriter out = new ByteWriter(1 << 10);
 
     Writer() {
       out.writeByte(VERSION);
@@ -69,7 +74,7 @@ private ByteWriter out = new ByteWriter(1 << 10);
       byte[] entry = out.toArray();
       out = entry.length > KEPT_BYTES ? new ByteWriter(1 << 10) : out;
       out.clear();
-encodedTypes.clear();
+      encodedTypes.clear();
       out.writeByte(VERSION);
       return entry;
     }
@@ -99,7 +104,7 @@ encodedTypes.clear();
     @Override
     public void note(Note note) {
       boolean isCompact = COMPACT_NOTES.contains(note.getClass());
-out.writeByte(isCompact ? COMPACT_NOTE : NOTE);
+      out.writeByte(isCompact ? COMPACT_NOTE : NOTE);
       out.writeByte(Note.KINDS.indexOf(note.getClass()));
       if (isCompact) {
         byte[] bytes = CompactForm.encode((Record) note);
@@ -146,14 +151,14 @@ out.writeByte(isCompact ? COMPACT_NOTE : NOTE);
       throw new IllegalStateException("a lane's entry has the unknown version " + version);
     }
     Map<ByteBuffer, Note> decodedTypes = new HashMap<>();
-while (in.hasMore()) {
+    while (in.hasMore()) {
       int tag = in.readByte();
       switch (tag) {
         case EVENTS -> readEvents(in, sink);
         case REFUSED -> sink.refused(in.readCount(), readRefused(in, version));
         case NOTE -> sink.note(readNote(in, decodedTypes));
         case COMPACT_NOTE -> sink.note(CompactForm.decode(in, Note.KINDS.get(in.readByte())));
-case GAP -> {
+        case GAP -> {
           int length = in.readCount();
           sink.gap(GapNotice.decode(entry, in.skip(length), length));
         }

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,10 +179,10 @@ public record Post(
     /** How many records its first few lines come from. */
     int recordsOf(int count) {
       int records = 0;
-for (int line = 0; line < count; line++) {
-records += startsRecord(line) ? 1 : 0;
-}
-return records;
+      for (int line = 0; line < count; line++) {
+        records += startsRecord(line) ? 1 : 0;
+      }
+      return records;
     }
 
     /** How many lines its first few records have. */
@@ -195,7 +194,7 @@ return records;
       return line;
     }
 
-private boolean startsRecord(int line) {
+    private boolean startsRecord(int line) {
       return line == 0 || lines.get(line).number != lines.get(line - 1).number;
     }
 
@@ -326,7 +325,7 @@ private boolean startsRecord(int line) {
       }
     }
     return false;
-}
+  }
 
   int records() {
     return parts.stream().mapToInt(Part::records).sum();

@@ -1,9 +1,5 @@
 package io.slicewatch.cluster.runtime;
 
-import java.util.function.Supplier;
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.slicewatch.engine.ByteReader;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -12,17 +8,21 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How values of one type are written without names: a record's components in their order, numbers
- * as varints, and arrays, text, collections and maps behind their sizes. Each value that could be null
- * has a byte before it that says whether it is.
+ * as varints, and arrays, text, collections and maps behind their sizes. Each value that could be
+ * null has a byte before it that says whether it is.
  */
 public final class CompactForm {
   private static final ClassValue<CompactForm> OF_RECORDS =

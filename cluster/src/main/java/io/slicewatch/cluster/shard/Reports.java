@@ -22,11 +22,14 @@ final class Reports {
   private static final int ROW_SAMPLE = 64;
   private static final long USUAL_DELAY_NS = 700_000_000;
 
+  /** Credit rises in steps, so the speed that an operator sees is a mean over about 20 s. */
+  private static final double WEIGHT_OF_LAST_SPEED = 0.1;
+
   private final Home home;
   private final Checker checker;
   private final LoadSample sample;
   private long lastNs;
-  private double speed = 1;
+  private double meanSpeed = 1;
   private long lastCpuNs;
   private long lastEvents;
   private long lastLagNs;
@@ -49,7 +52,10 @@ final class Reports {
     double cores = (home.cpuNs() - lastCpuNs) / elapsedNs;
     double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
     long lagNs = lagNs();
-    speed = 1 - (lagNs - lastLagNs) / elapsedNs;
+    double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
+    // A copy's first report, and its first input, are leaps in its lag that are no speed.
+    if (lastEvents > 0) { meanSpeed += WEIGHT_OF_LAST_SPEED * (Math.max(0, speed) - meanSpeed);
+    }
     double backlogShare = (checker.pace().backloggedNs() - lastBackloggedNs) / elapsedNs;
     lastLagNs = lagNs;
     lastBackloggedNs = checker.pace().backloggedNs();
@@ -76,8 +82,7 @@ final class Reports {
         runawayStopsNs(),
         home.change(),
         parts.isWhole()
-            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), (long) elapsedNs)
-            : List.of(),
+            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), checker.isOutOfMemory(), (long) elapsedNs) : Map.of(),
         parts.isWhole()
             ? checker.shares().useByRule(parts.whole().program(), home.map().settings())
             : Map.of());
@@ -127,8 +132,7 @@ final class Reports {
     return new ShardStatus(
         home.copy.id(),
         phase(),
-        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
-        speed,
+        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)), meanSpeed,
         checker.intake().events(),
         parts.rows(),
         parts.bytes(),

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * than its events and instances account for. So a great many deadlines or children, which end, are
  * no runaway, and nor is a rule that merely has more events than the cluster can check. Those slow
  * the lanes down instead, and lose nothing.
+ *
+ * <p>A node that is out of memory stops every rule. If that lasts, and one rule has most of the
+ * instances, the others are not kept waiting for it.
  */
 final class RuleShares {
   /** A rule that is this far behind its own frontier slows the lanes down, or is suspended. */
@@ -31,6 +34,18 @@ final class RuleShares {
 
   /** A copy takes in little more than it has judged, so only a rule on its own lags by this. */
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Time for idle rows to reach the disk, and for ranges to move to nodes that have room. */
+  private static final long MOST_FULL_NS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final double LARGEST_PART = 0.75;
+
+  /** With fewer than this in a copy, a rule is not what has filled its node. */
+  private static final long MANY_INSTANCES = 10_000;
+
+  private static final String RAN_AWAY = "it fell 30 s behind, with more work than a rule's share";
+  private static final String FILLED_MEMORY =
+      "it had over three quarters of the instances in a shard that was out of memory for 60 s";
 
   private static final long MOST_STEPS_EACH = 100;
   private static final long SPARE_STEPS = 100_000;
@@ -48,27 +63,48 @@ final class RuleShares {
       double stepsPerSecond,
       double stepsAtPace,
       long spareSteps,
-      long lostNs) {}
+      long lostNs) {
+ long instances() {
+ return LongStream.of(stats.byState()).sum();
+}
+}
 
   private Map<Integer, Account> accounts = Map.of();
 
-  /** Takes stock after some time, and returns the names of the rules to suspend. */
-  List<String> review(Engine engine, Frontiers frontiers, long elapsedNs) {
-    Map<Integer, Account> next = new HashMap<>();
+  private long fullNs;
+
+  /** Takes stock after some time, and returns the rules to suspend, each with its reason. */
+  Map<String, String> review(Engine engine, Frontiers frontiers, boolean isOutOfMemory, long elapsedNs) {
+Map<Integer, Account> next = new HashMap<>();
     for (RuleStats stats : engine.stats()) {
       long cutNs = Math.max(0, engine.cutNs(stats.rule()));
       boolean isBehind = frontiers.ofRule(stats.rule()) - cutNs > BEHIND_NS;
       next.put(stats.rule(), after(accounts.get(stats.rule()), stats, cutNs, isBehind, elapsedNs));
     }
     accounts = next;
-    return next.values().stream()
-        .filter(each -> each.spareSteps < 0 && each.lostNs > MOST_LAG_NS - BEHIND_NS)
-        .map(each -> engine.program().rule(each.stats.rule()))
-        .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
-        .map(rule -> rule.name())
-        .distinct()
-        .sorted()
-        .toList();
+    fullNs = isOutOfMemory ? fullNs + elapsedNs : 0;
+    Map<String, String> reasons = new TreeMap<>();
+    Map<String, Long> instances = new TreeMap<>();
+    for (Account each : next.values()) {
+      RuleVersion rule = engine.program().rule(each.stats.rule());
+      if (rule.untilNs() == Long.MAX_VALUE) {
+        instances.merge(rule.name(), each.instances(), Long::sum);
+        if (each.spareSteps < 0 && each.lostNs > MOST_LAG_NS - BEHIND_NS) {
+          reasons.put(rule.name(), RAN_AWAY);
+        }
+      }
+    }
+    if (fullNs > MOST_FULL_NS && engine.program().latest().rules().size() > 1 && !isFullOfDoubt(engine)) {
+      long all = next.values().stream().mapToLong(Account::instances).sum();
+      instances.values().removeIf(count -> count < MANY_INSTANCES || count <= LARGEST_PART * all);
+      instances.keySet().forEach(rule -> reasons.put(rule, FILLED_MEMORY));
+    }
+    return reasons;
+  }
+
+  /** Doubt follows from faults, and dismissing their gaps frees it with no instance lost. */
+  private static boolean isFullOfDoubt(Engine engine) {
+    return engine.gaps().bytes() > engine.bytes() / 2;
   }
 
   private static Account after(
@@ -104,10 +140,9 @@ final class RuleShares {
     for (Account account : accounts.values()) {
       RuleVersion rule = program.rule(account.stats.rule());
       if (rule.untilNs() == Long.MAX_VALUE && metered.contains(TeamNames.teamOf(rule.name()))) {
-        long instances = LongStream.of(account.stats.byState()).sum();
         uses.merge(
             rule.name(),
-            new ShardLoad.RuleUse(instances, Math.round(account.stepsAtPace)),
+            new ShardLoad.RuleUse(account.instances(), Math.round(account.stepsAtPace)),
             ShardLoad.RuleUse::plus);
       }
     }

@@ -20,7 +20,7 @@ import java.util.Map;
  * @param runawayStopsNs by index, the first time that is yet to be judged for each version that has
  *     been removed and is still in a storm
  * @param change the newest that it knows to be in force
- * @param rulesToSuspend see {@link RuleShares}
+ * @param rulesToSuspend each with its reason. See {@link RuleShares}
  * @param useByRule what each rule uses whose team has a quota of instances or steps
  */
 public record ShardLoad(
@@ -38,7 +38,7 @@ public record ShardLoad(
     List<Integer> drainedRules,
     Map<Integer, Long> runawayStopsNs,
     int change,
-    List<String> rulesToSuspend,
+    Map<String, String> rulesToSuspend,
     Map<String, RuleUse> useByRule)
     implements Message {
   /** What a rule uses, in all its versions. */

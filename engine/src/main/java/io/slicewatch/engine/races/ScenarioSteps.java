@@ -1,11 +1,11 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;

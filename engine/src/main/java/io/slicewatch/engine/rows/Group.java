@@ -43,8 +43,8 @@ final class Group extends Due {
   @Nullable Group next;
 
   /**
-   * For each variable that is a number, no member has less than the one entry or more than the next.
-   * A member that leaves narrows neither.
+   * For each variable that is a number, no member has less than the one entry or more than the
+   * next. A member that leaves narrows neither.
    */
   private final long[] ranges;
 

@@ -211,7 +211,7 @@ final class Groups {
     root.size += child.size;
     root.weight += child.weight;
     root.digest += child.digest;
-root.widen(child);
+    root.widen(child);
     return root;
   }
 

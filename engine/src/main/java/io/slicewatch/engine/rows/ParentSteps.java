@@ -212,7 +212,7 @@ final class ParentSteps {
         listSlotLater(first);
       }
     }
-// No group arrives in a state until all that are leaving it have left.
+    // No group arrives in a state until all that are leaving it have left.
     while (!moving.isEmpty()) {
       int target = targets.pop();
       long deadlineNs =
@@ -221,18 +221,24 @@ final class ParentSteps {
     }
   }
 
-  /** Where lines read or set variables, the members of a slot may yet all take one that does not. */
+  /**
+   * Where lines read or set variables, the members of a slot may yet all take one that does not.
+   */
   private void weighByRanges(Group first, Route route, Line[] lines) {
     GroupGuards guards = stepper.groupGuards(route);
     int taken = guards.lineOfAll(first, lines);
-    for (Group group = first.next; group != null && taken != GroupGuards.UNDECIDED; group = group.next) {
+    for (Group group = first.next;
+        group != null && taken != GroupGuards.UNDECIDED;
+        group = group.next) {
       taken = guards.lineOfAll(group, lines) == taken ? taken : GroupGuards.UNDECIDED;
     }
     if (taken == lines.length) {
       return;
     }
     Line line = taken == GroupGuards.UNDECIDED ? null : lines[taken];
-    if (line == null || line.sets() || (line.target() >= 0 && route.rule().timer(line.target()).isComputed())) {
+    if (line == null
+        || line.sets()
+        || (line.target() >= 0 && route.rule().timer(line.target()).isComputed())) {
       listSlotLater(first);
     } else {
       takeTogether(first, line);

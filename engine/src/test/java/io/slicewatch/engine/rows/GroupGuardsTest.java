@@ -22,22 +22,33 @@ class GroupGuardsTest {
       rule stops per market, order {
         var stop: int = 0
         state start { on placed set stop = bound -> resting }
-        state resting { on filled -> done  %s  after 1h fail "stale" -> done }
+        state resting { on filled -> done  LINES  after 1h fail "stale" -> done }
       }
       """;
 
   @Test
   void costsNoStepForAChildUnlessItMayFailOne() {
-    try (Rig rig = rig("on tick if price < stop - 1 fail \"through\" -> done  on tick -> resting", 32)) {
+    try (Rig rig =
+        rig("on tick if price < stop - 1 fail \"through\" -> done  on tick -> resting", 32)) {
       for (int order = 0; order < 5000; order++) {
-        rig.emit(0, "placed", "market", "m", "order", "o" + order, "bound", order == 7 ? 150L : order % 100L);
+        rig.emit(
+            0,
+            "placed",
+            "market",
+            "m",
+            "order",
+            "o" + order,
+            "bound",
+            order == 7 ? 150L : order % 100L);
       }
       for (int tick = 0; tick < 3000; tick++) {
         rig.emit(1 + tick, "tick", "market", "m", "price", tick < 1000 ? 200L : 120L);
       }
       rig.advance(4000);
 
-      assertThat(rig.verdicts).extracting(each -> each.binding().get("order")).containsExactly("o7");
+      assertThat(rig.verdicts)
+          .extracting(each -> each.binding().get("order"))
+          .containsExactly("o7");
       assertThat(rig.engine.stats().getFirst().steps()).isBetween(5000L, 20_000L);
     }
   }
@@ -65,7 +76,8 @@ class GroupGuardsTest {
     long[] rare = {0, -1, Long.MAX_VALUE, Long.MIN_VALUE, 1L << 62, 40};
     try (Rig rig = rig(lines, familySize)) {
       for (int i = 0; i < 200; i++) {
-        long number = random.nextInt(15) == 0 ? rare[random.nextInt(rare.length)] : random.nextLong(1, 4);
+        long number =
+            random.nextInt(15) == 0 ? rare[random.nextInt(rare.length)] : random.nextLong(1, 4);
         String order = "o" + random.nextInt(30);
         switch (random.nextInt(3)) {
           case 0 -> rig.emit(i, "placed", "market", "m", "order", order, "bound", number);
@@ -74,11 +86,15 @@ class GroupGuardsTest {
         }
       }
       rig.advance(200);
-      return List.of(rig.verdicts.stream().map(Verdict::toJson).sorted().toList(), rig.instances(), rig.digests());
+      return List.of(
+          rig.verdicts.stream().map(Verdict::toJson).sorted().toList(),
+          rig.instances(),
+          rig.digests());
     }
   }
 
   private static Rig rig(String lines, int familySize) {
-    return new Rig(Program.of(RuleSet.compile(RULE.formatted(lines))), PositionRange.ALL, familySize);
+    return new Rig(
+        Program.of(RuleSet.compile(RULE.replace("LINES", lines))), PositionRange.ALL, familySize);
   }
 }

@@ -1,9 +1,9 @@
 package io.slicewatch.rules.ast;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Which states of a rule lead to which, whatever the guards say. */

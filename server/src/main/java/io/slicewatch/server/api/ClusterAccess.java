@@ -36,13 +36,13 @@ public final class ClusterAccess {
 
   private static final long RECENT_NS = 10_000_000;
 
-private record DatedView(Reply.NodeView view, long askedNs) {}
+  private record DatedView(Reply.NodeView view, long askedNs) {}
 
-private final NodeRuntime runtime;
+  private final NodeRuntime runtime;
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
- private volatile @Nullable DatedView lastReadyView;
+  private volatile @Nullable DatedView lastReadyView;
 
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;

@@ -70,7 +70,8 @@ record PostOptions(
         numbered == (incarnation != null) && (!numbered || source != null),
         "sequence goes with source and incarnation, which is any text that is new each time that the numbering starts again");
     String close = Objects.requireNonNullElse(call.parameter("close"), "false");
-    require(List.of("true", "false", "pause").contains(close), "close must be true, false or pause");
+    require(
+        List.of("true", "false", "pause").contains(close), "close must be true, false or pause");
     boolean closes = close.equals("true");
     boolean pauses = close.equals("pause");
     long promiseNs =

@@ -1,7 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -101,8 +98,8 @@ public final class NodeRuntime implements AutoCloseable {
   /** Sends a message from outside the actors. The first reply completes the future. */
   public CompletableFuture<Message> ask(Address to, Message message, Duration timeout) {
     CompletableFuture<Message> reply = new CompletableFuture<>();
-long caller = callers.add(reply, timeout);
-send(new Address(node, Address.Kind.CALLER, caller), to, message);
+    long caller = callers.add(reply, timeout);
+    send(new Address(node, Address.Kind.CALLER, caller), to, message);
     return reply;
   }
 
@@ -163,5 +160,4 @@ send(new Address(node, Address.Kind.CALLER, caller), to, message);
       droppedMessages.increment();
     }
   }
-
 }

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class CompactNotesTest {
   @Test
   void theNotesOfEachPostKeepTheirBytes() {
-    assertThat(hex(new Note.Opened(-1, new byte[] {9}, 1, 2, 3, 4))).isEqualTo("06000101010902040608");
+    assertThat(hex(new Note.Opened(-1, new byte[] {9}, 1, 2, 3, 4)))
+        .isEqualTo("06000101010902040608");
     assertThat(hex(new Note.Standing(-1, Note.Phase.RETIRED, 1, 2))).isEqualTo("06020101040204");
     assertThat(hex(new Note.Passing("a", 1, 2))).isEqualTo("060c0101610204");
     assertThat(hex(new Note.Wrote(-1, 1, 2, 3, 4, 5))).isEqualTo("060d01020406080a");

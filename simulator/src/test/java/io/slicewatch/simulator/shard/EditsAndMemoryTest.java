@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.shard;
 
+import io.slicewatch.testing.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,18 @@ class EditsAndMemoryTest {
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
+  }
+
+  @Test
+  @KnownBug("W5")
+  void aNodeForgetsAVersionThatRaisedNoVerdictOnceEveryCheckpointIsPastIt() {
+    IntStream.range(0, 4).forEach(this::edit);
+    rig.run(200);
+    edit(4);
+
+    NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
+    assertThat(agent.services().programs().latest(requireNonNull(agent.map())).rules())
+        .hasSizeLessThanOrEqualTo(1 + 2 * RULES);
   }
 
   @Test

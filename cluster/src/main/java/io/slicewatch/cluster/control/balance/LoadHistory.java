@@ -133,24 +133,19 @@ public final class LoadHistory {
   }
 
   /** The rules that every live copy of some range wants suspended, knowing the newest change. */
-  public Set<String> rulesToSuspend(ClusterMap map) {
-    Set<String> rules = new TreeSet<>();
+  public Map<String, String> rulesToSuspend(ClusterMap map) { Map<String, String> reasons = new TreeMap<>();
     for (Range range : Range.of(map)) {
-      List<List<String>> wanted =
+      List<Map<String, String>> wanted =
           range.copies().stream()
               .filter(copy -> copy.live() && map.isUp(copy.node()))
               .map(copy -> reports.get(copy.id()))
               .map(load ->
                   load == null || load.change() != map.inForce().number()
-                      ? List.<String>of()
+                      ? Map.<String, String>of()
                       : load.rulesToSuspend())
               .toList();
       wanted.stream()
-          .flatMap(List::stream)
-          .filter(rule -> wanted.stream().allMatch(each -> each.contains(rule)))
-          .forEach(rules::add);
-    }
-    return rules;
+          .flatMap(each -> each.entrySet().stream()).filter(rule -> wanted.stream().allMatch(each -> each.containsKey(rule.getKey()))).forEach(rule -> reasons.put(rule.getKey(), rule.getValue())); } return reasons;
   }
 
   /** What the rules of metered teams use in all ranges, by one copy of each. */

@@ -255,9 +255,7 @@ final class Model {
         List.of(),
         List.of(),
         Map.of(),
-        0,
-        List.of(),
-        Map.of());
+        0, Map.of(), Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
