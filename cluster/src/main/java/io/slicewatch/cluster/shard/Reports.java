@@ -54,7 +54,8 @@ final class Reports {
     long lagNs = lagNs();
     double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
     // A copy's first report, and its first input, are leaps in its lag that are no speed.
-    if (lastEvents > 0) { meanSpeed += WEIGHT_OF_LAST_SPEED * (Math.max(0, speed) - meanSpeed);
+    if (lastEvents > 0) {
+      meanSpeed += WEIGHT_OF_LAST_SPEED * (Math.max(0, speed) - meanSpeed);
     }
     double backlogShare = (checker.pace().backloggedNs() - lastBackloggedNs) / elapsedNs;
     lastLagNs = lagNs;
@@ -82,7 +83,14 @@ final class Reports {
         runawayStopsNs(),
         home.change(),
         parts.isWhole()
-            ? checker.shares().review(parts.whole(), checker.intake().frontiers(), checker.isOutOfMemory(), (long) elapsedNs) : Map.of(),
+            ? checker
+                .shares()
+                .review(
+                    parts.whole(),
+                    checker.intake().frontiers(),
+                    checker.isOutOfMemory(),
+                    (long) elapsedNs)
+            : Map.of(),
         parts.isWhole()
             ? checker.shares().useByRule(parts.whole().program(), home.map().settings())
             : Map.of());
@@ -132,7 +140,8 @@ final class Reports {
     return new ShardStatus(
         home.copy.id(),
         phase(),
-        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)), meanSpeed,
+        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
+        meanSpeed,
         checker.intake().events(),
         parts.rows(),
         parts.bytes(),

@@ -8,7 +8,6 @@ import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -64,18 +63,19 @@ final class RuleShares {
       double stepsAtPace,
       long spareSteps,
       long lostNs) {
- long instances() {
- return LongStream.of(stats.byState()).sum();
-}
-}
+    long instances() {
+      return LongStream.of(stats.byState()).sum();
+    }
+  }
 
   private Map<Integer, Account> accounts = Map.of();
 
   private long fullNs;
 
   /** Takes stock after some time, and returns the rules to suspend, each with its reason. */
-  Map<String, String> review(Engine engine, Frontiers frontiers, boolean isOutOfMemory, long elapsedNs) {
-Map<Integer, Account> next = new HashMap<>();
+  Map<String, String> review(
+      Engine engine, Frontiers frontiers, boolean isOutOfMemory, long elapsedNs) {
+    Map<Integer, Account> next = new HashMap<>();
     for (RuleStats stats : engine.stats()) {
       long cutNs = Math.max(0, engine.cutNs(stats.rule()));
       boolean isBehind = frontiers.ofRule(stats.rule()) - cutNs > BEHIND_NS;
@@ -94,7 +94,9 @@ Map<Integer, Account> next = new HashMap<>();
         }
       }
     }
-    if (fullNs > MOST_FULL_NS && engine.program().latest().rules().size() > 1 && !isFullOfDoubt(engine)) {
+    if (fullNs > MOST_FULL_NS
+        && engine.program().latest().rules().size() > 1
+        && !isFullOfDoubt(engine)) {
       long all = next.values().stream().mapToLong(Account::instances).sum();
       instances.values().removeIf(count -> count < MANY_INSTANCES || count <= LARGEST_PART * all);
       instances.keySet().forEach(rule -> reasons.put(rule, FILLED_MEMORY));

@@ -57,11 +57,12 @@ final class Callers {
     }
     long nowNs = nowNs();
     long nextNs = NEVER;
-    for (Map.Entry<Long, Caller> each : byId.entrySet()) {
-      Caller caller = each.getValue();
+    for (Iterator<Caller> each = byId.values().iterator(); each.hasNext(); ) {
+      Caller caller = each.next();
       if (caller.deadlineNs > nowNs) {
         nextNs = Math.min(nextNs, caller.deadlineNs);
-      } else if (byId.remove(each.getKey()) != null) {
+      } else {
+        each.remove();
         caller.reply.completeExceptionally(new TimeoutException());
       }
     }

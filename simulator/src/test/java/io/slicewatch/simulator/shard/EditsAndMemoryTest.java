@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.testing.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.testing.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.time.Duration;

@@ -47,7 +47,9 @@ class ShareOfMemoryTest {
     assertThat(suspended()).containsOnlyKeys("visitors");
     assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 1000);
     assertThat(rig.inconclusive()).extracting(each -> each.rule().name()).containsOnly("visitors");
-    assertThat(rig.subscriber.violations()).extracting(Verdict::binding).containsExactly(Map.of("id", "h"));
+    assertThat(rig.subscriber.violations())
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("id", "h"));
   }
 
   @Test
@@ -60,14 +62,17 @@ class ShareOfMemoryTest {
   }
 
   private void fillMemory(int logins) {
-    rig.play(1200, 1, i -> {
-      for (int id = 10 * i; id < 10 * i + 10; id++) {
-        shop.emit("visit", Map.of("id", "v" + id));
-        if (id < logins) {
-          shop.emit("login", Map.of("id", "l" + id));
-        }
-      }
-    });
+    rig.play(
+        1200,
+        1,
+        i -> {
+          for (int id = 10 * i; id < 10 * i + 10; id++) {
+            shop.emit("visit", Map.of("id", "v" + id));
+            if (id < logins) {
+              shop.emit("login", Map.of("id", "l" + id));
+            }
+          }
+        });
     rig.run(3);
     for (Host host : rig.cluster.hosts()) {
       NodeAgent agent = (NodeAgent) requireNonNull(host.actor(Address.agent(host.id())));

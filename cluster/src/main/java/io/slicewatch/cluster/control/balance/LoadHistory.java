@@ -133,7 +133,8 @@ public final class LoadHistory {
   }
 
   /** The rules that every live copy of some range wants suspended, knowing the newest change. */
-  public Map<String, String> rulesToSuspend(ClusterMap map) { Map<String, String> reasons = new TreeMap<>();
+  public Map<String, String> rulesToSuspend(ClusterMap map) {
+    Map<String, String> reasons = new TreeMap<>();
     for (Range range : Range.of(map)) {
       List<Map<String, String>> wanted =
           range.copies().stream()
@@ -145,7 +146,11 @@ public final class LoadHistory {
                       : load.rulesToSuspend())
               .toList();
       wanted.stream()
-          .flatMap(each -> each.entrySet().stream()).filter(rule -> wanted.stream().allMatch(each -> each.containsKey(rule.getKey()))).forEach(rule -> reasons.put(rule.getKey(), rule.getValue())); } return reasons;
+          .flatMap(each -> each.entrySet().stream())
+          .filter(rule -> wanted.stream().allMatch(each -> each.containsKey(rule.getKey())))
+          .forEach(rule -> reasons.put(rule.getKey(), rule.getValue()));
+    }
+    return reasons;
   }
 
   /** What the rules of metered teams use in all ranges, by one copy of each. */

@@ -255,7 +255,9 @@ final class Model {
         List.of(),
         List.of(),
         Map.of(),
-        0, Map.of(), Map.of());
+        0,
+        Map.of(),
+        Map.of());
   }
 
   private Truth truthOf(PositionRange range) {
