@@ -108,6 +108,7 @@ public final class BatchMatcher {
       }
     }
     heads.clear();
+    matches.endChunk();
   }
 
   private KeyPlan plan(int type) {

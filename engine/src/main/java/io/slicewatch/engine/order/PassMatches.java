@@ -1,11 +1,15 @@
 package io.slicewatch.engine.order;
 
+import static io.slicewatch.engine.memory.Memory.LINE_BYTES;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RowImage;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
  * The matches of one pass, which a {@link BatchMatcher} finds. They include lost and late events
@@ -22,6 +26,9 @@ public final class PassMatches extends MatchColumns {
    * @param byteShift the same for an offset
    */
   private record Part(Batch batch, int eventShift, int byteShift) {}
+
+  /** Runs whose events were parted together, and so lie among each other. */
+  private record Chunk(int endRun, int endByte) {}
 
   public int runCount;
 
@@ -42,6 +49,11 @@ public final class PassMatches extends MatchColumns {
   private int[] partByEvent = {};
   private Part[] parts = new Part[16];
   private int partCount;
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private Chunk fetched = new Chunk(0, 0);
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  long touched;
 
   @Override
   protected void grow(int capacity) {
@@ -75,10 +87,65 @@ public final class PassMatches extends MatchColumns {
     runStarts[++runCount] = size;
   }
 
+  /** Says that the runs so far have no later event. */
+  void endChunk() {
+    chunks.add(new Chunk(runCount, byteCount));
+  }
+
+  /**
+   * If a run starts a chunk, reads all of that into the cache. Reading in order costs a tenth of
+   * the misses that its keys would have. Call it for each run in turn.
+   */
+  public void fetch(int run) {
+    if (run < fetched.endRun) {
+      return;
+    }
+    int firstByte = fetched.endByte;
+    while (run >= fetched.endRun) {
+      fetched = chunks.removeFirst();
+    }
+    long sum = 0;
+    for (int at = firstByte; at < fetched.endByte; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    touched = sum + touch(runStarts[run], runStarts[fetched.endRun]);
+  }
+
+  /** Reads the cache lines of some positions, and returns a sum of no use. */
+  long touch(int from, int to) {
+    return touch(hashes, from, to)
+        + touch(timesNs, from, to)
+        + touch(origins, from, to)
+        + touch(fieldsAt, from, to)
+        + touch(keysAt, from, to)
+        + touch(keyLengths, from, to)
+        + touch(wideKeysAt, from, to)
+        + touch(wideKeyLengths, from, to)
+        + touch(wideHashes, from, to);
+  }
+
+  private static long touch(long[] column, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i += LINE_BYTES / Long.BYTES) {
+      sum += column[i];
+    }
+    return sum;
+  }
+
+  private static int touch(int[] column, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i += LINE_BYTES / Integer.BYTES) {
+      sum += column[i];
+    }
+    return sum;
+  }
+
   /** Lets go of the batches, and keeps the arrays. */
   public void clear() {
     Arrays.fill(parts, 0, partCount, null);
     partCount = 0;
+    chunks.clear();
+    fetched = new Chunk(0, 0);
     eventCount = 0;
     runCount = 0;
     size = 0;

@@ -1,74 +1,81 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.program.Frame;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Values;
-import io.slicewatch.wire.Varints;
+import java.util.Arrays;
 
-/** Some events of one key and one entrance, in no order: what {@link Sums} needs of them. */
+/**
+ * What {@link Sums} needs of the events of some keys: for each key and slot, a <em>tally</em> of
+ * their amounts, and which of them is the last. A tally is named by its offset, which is never 0.
+ */
 public final class Addends {
-  /** Below this size, a million amounts add up far within a long. */
-  static final long MOST = 1L << 37;
+  /** The distance between two tallies. */
+  public static final int WIDTH = 6;
 
-  final Entrance entrance;
-  final long members;
-  long count;
-  long sum;
-  long least = Long.MAX_VALUE;
-  long most = Long.MIN_VALUE;
+  static final int COUNT = 0;
+  static final int SUM = 1;
+  static final int LEAST = 2;
+  static final int MOST = 3;
+  private static final int LAST_NS = 4;
+  private static final int LAST = 5;
 
-  /** The index of the field that the lines read, or -1 if they read none. */
-  private final int field;
+  long[] cells = new long[16 * WIDTH];
+  private int used = WIDTH;
 
-  private final FieldType[] types;
-
-  // The events with the least and the most.
-  private byte[] leastBytes = {};
-  private byte[] mostBytes = {};
-  private int leastAt;
-  private int mostAt;
-
-  Addends(Entrance entrance, long members, int field) {
-    this.entrance = entrance;
-    this.members = members;
-    this.field = field;
-    this.types = entrance.eventType().fieldTypes();
+  public void clear() {
+    used = WIDTH;
   }
 
-  /** Takes an event that is neither lost nor late. */
-  public void add(byte[] bytes, int fieldsAt) {
-    int at = fieldsAt;
-    for (int before = 0; before < field; before++) {
-      at += Values.length(types[before], bytes, at);
+  /** Starts some empty tallies, and returns the first. */
+  public int start(int count) {
+    int first = used;
+    used += count * WIDTH;
+    cells = used <= cells.length ? cells : Arrays.copyOf(cells, 2 * used);
+    for (int tally = first; tally < used; tally += WIDTH) {
+      cells[tally + COUNT] = 0;
+      cells[tally + SUM] = 0;
+      cells[tally + LEAST] = Long.MAX_VALUE;
+      cells[tally + MOST] = Long.MIN_VALUE;
+      cells[tally + LAST_NS] = -1;
     }
-    long amount = field < 0 ? 0 : Varints.readSigned(bytes, at);
-    count++;
-    sum += amount;
-    if (amount < least || amount > most) {
-      widen(amount, bytes, fieldsAt);
-    }
+    return first;
   }
 
-  private void widen(long amount, byte[] bytes, int fieldsAt) {
-    if (amount <= least) {
-      least = amount;
-      leastBytes = bytes;
-      leastAt = fieldsAt;
-    }
-    if (amount >= most) {
-      most = amount;
-      mostBytes = bytes;
-      mostAt = fieldsAt;
-    }
+  /**
+   * Takes a match whose time is not negative. It returns true if that is also the time of the last
+   * one so far, and the caller must then say which of the two is the last.
+   */
+  public boolean add(int tally, long amount, long timeNs, int position) {
+    long[] all = cells;
+    long last = all[tally + LAST];
+    long aheadNs = all[tally + LAST_NS] - timeNs;
+    // Whether it is later cannot be predicted.
+    long ifLater = aheadNs >> 63;
+    all[tally + LAST] = last ^ ((last ^ position) & ifLater);
+    all[tally + LAST_NS] -= aheadNs & ifLater;
+    count(all, tally, amount);
+    return aheadNs == 0;
   }
 
-  boolean areSmall() {
-    return count < 1 << 20 && least > -MOST && most < MOST;
+  private static void count(long[] all, int tally, long amount) {
+    all[tally + COUNT]++;
+    all[tally + SUM] += amount;
+    all[tally + LEAST] = Math.min(all[tally + LEAST], amount);
+    all[tally + MOST] = Math.max(all[tally + MOST], amount);
   }
 
-  /** Gives a frame the event with the least amount, or that with the most. */
-  void show(Frame frame, boolean isMost, long timeNs) {
-    frame.event(
-        entrance.eventType(), isMost ? mostBytes : leastBytes, isMost ? mostAt : leastAt, timeNs);
+  public boolean isEmpty(int tally) {
+    return cells[tally + COUNT] == 0;
+  }
+
+  /** Returns the position of a tally's last match. */
+  public int last(int tally) {
+    return (int) cells[tally + LAST];
+  }
+
+  public void setLast(int tally, int position) {
+    cells[tally + LAST] = position;
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * cells.length;
   }
 }

@@ -7,7 +7,7 @@ import io.slicewatch.rules.program.ColumnFrame;
  * The move is that of the first row. A word that it leaves as it is keeps its column.
  */
 public final class ColumnMoves {
-  private final ColumnFrame frame = new ColumnFrame();
+  final ColumnFrame frame = new ColumnFrame();
 
   /** See {@link ColumnFrame#marks}. The move is right for the rows that have none. */
   public final int[] marks = frame.marks;
@@ -28,14 +28,12 @@ public final class ColumnMoves {
   }
 
   /**
-   * Works out the rows {@link #after} some matches, or returns false if the first has no move. The
-   * same members must take all of the matches, and be free to open instances or not.
+   * Works out the rows {@link #after} the matches that it has gathered, or returns false if the
+   * first has no move. The same members must take all of the matches, and be free to open instances
+   * or not.
    */
-  public boolean step(
-      RowColumns rows, Entrance entrance, long members, MatchColumns matches, int[] positions) {
-    gather(matches, positions, rows.count);
-    frame.setRacers(matches.size);
-    frame.events(entrance.eventType(), matches.bytes, fieldsAt, timesNs, rows.count);
+  public boolean step(RowColumns rows, Entrance entrance, long members, MatchColumns matches) {
+    start(entrance, matches, rows.count);
     System.arraycopy(rows.words, 0, words, 0, rows.wordCount());
     RowRewrite rewrite =
         Moves.compiled(rows.shape, entrance, members, timesNs[0]).take(frame, words);
@@ -45,7 +43,15 @@ public final class ColumnMoves {
     return rewrite != null;
   }
 
-  private void gather(MatchColumns matches, int[] positions, int count) {
+  /** Starts the frame afresh on the matches that have been gathered. */
+  ColumnFrame start(Entrance entrance, MatchColumns matches, int count) {
+    frame.setRacers(matches.size);
+    frame.events(entrance.eventType(), matches.bytes, fieldsAt, timesNs, count);
+    return frame;
+  }
+
+  /** Takes the match of each row. */
+  public void gather(MatchColumns matches, int[] positions, int count) {
     for (int i = 0; i < count; i++) {
       int position = positions[i];
       fieldsAt[i] = matches.fieldsAt[position];

@@ -24,6 +24,11 @@ public final class Entrance {
   /** From this time on no route starts or stops, and no member is replaced. It is not negative. */
   long steadyFromNs;
 
+  // What Sums has found in the lines of the members that it has studied.
+  long studiedMembers;
+  long addingMembers;
+  int amountField = Sums.NO_FIELD;
+
   private final boolean isWhole;
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
@@ -48,6 +53,7 @@ public final class Entrance {
   }
 
   void disconnect() {
+    studiedMembers = 0;
     connections.clear();
     isWide = false;
     members = 0;
@@ -140,7 +146,7 @@ public final class Entrance {
     return anyRoute;
   }
 
-  EventType eventType() {
+  public EventType eventType() {
     return eventType;
   }
 

@@ -36,14 +36,11 @@ public final class Moves {
       int changed,
       long variables) {}
 
-  public final Sums sums = new Sums();
-
   private final Frame frame = new Frame();
 
   /** See {@link Frame#setRacers}. */
   public void setRacers(int most) {
     frame.setRacers(most);
-    sums.frame.setRacers(most);
   }
 
   /**

@@ -33,6 +33,9 @@ final class SumLines {
   /** The time of the last edit of a guard. */
   long fromNs = Long.MIN_VALUE;
 
+  /** Whether some line {@linkplain #adds adds} to a variable. */
+  boolean hasTotal;
+
   private final Set<String> fields = new HashSet<>();
   private final BitSet adding = new BitSet();
 
@@ -49,6 +52,7 @@ final class SumLines {
               && stays
               && source.assignments().stream()
                   .allMatch(set -> isLinear(set.value()) && addsTo(set.variable(), set.value())));
+      hasTotal |= line.sets() && adds(line);
     }
     this.areThresholds = isEach && fields.size() <= 1;
   }

@@ -1,170 +1,201 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.program.Frame;
+import static io.slicewatch.rules.program.ColumnFrame.ALONE;
+import static io.slicewatch.rules.program.ColumnFrame.MOST;
+
+import io.slicewatch.rules.program.ColumnFrame;
 import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Variables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out what many events do to a row's totals, without putting them in order or stepping each.
+ * Works out what several events do to each of some rows' totals, without putting them in order or
+ * stepping each.
  *
  * <p>In any order, each total stays between what it is and that plus all that falls, or all that
  * rises. With the least and the most amount, those limits are the corners of a box. The rule's own
  * lines are run at each corner. If they pick one line at all of them, and that only adds, then by
- * their {@linkplain SumLines form} every event takes that line, and has a move.
- *
- * <pre>
- * sums.start(row, timeNs);
- * sums.addends(entrance, members).add(bytes, fieldsAt);     // each event
- * if (sums.addUp()) { ... step each entrance's last event, for the stamps ...; sums.store(); }
- * </pre>
+ * their {@linkplain SumLines form} every event takes that line, and has a move. Only the last event
+ * of each slot can leave a stamp, so only those are stepped.
  */
 public final class Sums {
+  /** What {@link #field} returns for events whose lines read no field. */
+  public static final int NO_FIELD = -1;
+
   /** The box has two corners for each of them. */
   private static final int MOST_TOTALS = 4;
 
-  private record Total(int member, int variable, long value) {}
+  // Under these limits, amounts add up far within a long.
+  private static final int AMOUNT_BITS = 41;
+  private static final int COUNT_BITS = 18;
 
-  /** One member's variables: as they are, at their least and most, and after all the events. */
-  private record Box(long[] start, long[] low, long[] high, long[] end) {}
+  /** One variable of each row: at its least, at its most, and after all the events. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Total(int member, int variable, long[] low, long[] high, long[] end) {}
+
+  /** The events of one entrance, as columns of their {@link Addends}. */
+  private static final class Events {
+    final long[] counts = new long[MOST];
+    final long[] sums = new long[MOST];
+    final long[] least = new long[MOST];
+    final long[] most = new long[MOST];
+    final int[] lasts = new int[MOST];
+    final ColumnMoves moves = new ColumnMoves();
+
+    @SuppressWarnings("NullAway.Init")
+    Entrance entrance;
+
+    long members;
+    int field;
+  }
 
   private final Map<Line, SumLines> formByFirstLine = new WeakHashMap<>();
-  final Frame frame = new Frame();
-  private final List<Addends> all = new ArrayList<>();
+  private final List<Events> kinds = new ArrayList<>();
   private final List<Total> totals = new ArrayList<>();
-  private RowImage row = new RowImage();
-  private long timeNs;
+  private final List<long[]> scratch = new ArrayList<>();
+  private final long[] byLeast = new long[MOST];
+  private final MatchColumns matches;
+  private final int[] marks;
+  private RowColumns rows = new RowColumns();
+  private int kindCount;
+  private int scratchUsed;
+  private int count;
 
-  /** Starts on a row, for events from a time on. */
-  public void start(RowImage image, long fromNs) {
-    row = image;
-    timeNs = fromNs;
-    all.clear();
-    totals.clear();
-  }
-
-  /** Returns what takes an entrance's events for some members, or null if they are no sums. */
-  public @Nullable Addends addends(Entrance entrance, long members) {
-    String field = null;
-    for (long rest = members; rest != 0; rest &= rest - 1) {
-      int member = Long.numberOfTrailingZeros(rest);
-      Line[] lines = lines(entrance, member);
-      if (lines.length == 0) {
-        continue;
-      }
-      SumLines form = form(lines);
-      if (row.shape.part(member) == null
-          || !form.areThresholds
-          || form.fromNs > timeNs
-          || (field != null && form.field() != null && !field.equals(form.field()))) {
-        return null;
-      }
-      field = field == null ? form.field() : field;
-    }
-    int index = field == null ? -1 : entrance.eventType().schema().indexOf(field);
-    all.add(new Addends(entrance, members, index));
-    return all.getLast();
-  }
-
-  private Line[] lines(Entrance entrance, int member) {
-    ShapePart part = row.shape.part(member);
-    return entrance.route(member).lines(part == null ? 0 : part.state());
+  /** It sets {@code marks} as a {@link ColumnFrame} does. */
+  public Sums(MatchColumns matches, int[] marks) {
+    this.matches = matches;
+    this.marks = marks;
   }
 
   private SumLines form(Line[] lines) {
     return formByFirstLine.computeIfAbsent(lines[0], _ -> new SumLines(lines));
   }
 
-  /** Tells whether every order of the events only adds. It leaves the row as it is. */
-  public boolean addUp() {
-    all.removeIf(addends -> addends.count == 0);
-    boolean isSure = all.stream().allMatch(Addends::areSmall);
-    for (int i = 0; isSure && i < row.shape.parts.length; i++) {
-      isSure = addUp(row.shape.parts[i]);
-    }
-    all.clear();
-    return isSure;
+  /** Whether an entrance's events add to a total of some members, in any state. */
+  public boolean mayAdd(Entrance entrance, long members) {
+    study(entrance, members);
+    return (entrance.addingMembers & members) != 0;
   }
 
-  private boolean addUp(ShapePart part) {
-    int member = part.member();
-    List<Addends> own = new ArrayList<>(all);
-    own.removeIf(
-        each -> (each.members >>> member & 1) == 0 || lines(each.entrance, member).length == 0);
-    row.loadVariables(part, frame);
-    long[] start = variables(part.numberByVariable().length);
-    Box box = new Box(start, start.clone(), start.clone(), start.clone());
-    for (Addends addends : own) {
-      if (!stretch(box, addends, lines(addends.entrance, member))) {
-        return false;
-      }
-    }
-    int[] moving =
-        IntStream.range(0, start.length).filter(i -> box.low[i] != box.high[i]).toArray();
-    for (Addends addends : own) {
-      if (moving.length > MOST_TOTALS
-          || !takesOneLine(box, moving, addends, lines(addends.entrance, member))) {
-        return false;
-      }
-    }
-    for (int variable : moving) {
-      totals.add(new Total(member, variable, box.end[variable]));
-    }
-    return true;
+  /** Returns the index of the field that holds those events' amounts. */
+  public int field(Entrance entrance, long members) {
+    study(entrance, members);
+    return entrance.amountField;
   }
 
-  private long[] variables(int count) {
-    long[] values = new long[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = frame.number(i);
-    }
-    return values;
-  }
-
-  /** Makes room in a box for some events, from what the least and the most of them add. */
-  private boolean stretch(Box box, Addends addends, Line[] lines) {
-    long[][] after = new long[2][];
-    for (int side = 0; side < 2; side++) {
-      addends.show(frame, side == 1, timeNs);
-      if (choose(lines, box.start) < 0) {
-        return false;
-      }
-      after[side] = variables(box.start.length);
-    }
-    long width = addends.most - addends.least;
-    for (int i = 0; i < box.start.length; i++) {
-      long byLeast = after[0][i] - box.start[i];
-      long byMost = after[1][i] - box.start[i];
-      long low = Math.min(byLeast, byMost);
-      long high = Math.max(byLeast, byMost);
-      if (low <= -Addends.MOST || high >= Addends.MOST) {
-        return false;
-      }
-      long slope = width == 0 ? 0 : (byMost - byLeast) / width;
-      long added = addends.count * byLeast + slope * (addends.sum - addends.count * addends.least);
-      box.end[i] += added;
-      box.low[i] += high <= 0 ? added : addends.count * Math.min(0, low);
-      box.high[i] += low >= 0 ? added : addends.count * Math.max(0, high);
-    }
-    return true;
-  }
-
-  private boolean takesOneLine(Box box, int[] moving, Addends addends, Line[] lines) {
-    long[] corner = box.start.clone();
-    addends.show(frame, false, timeNs);
-    int choice = choose(lines, corner);
-    for (int side = 0; side < 2; side++) {
-      addends.show(frame, side == 1, timeNs);
-      for (int highs = 0; highs < 1 << moving.length; highs++) {
-        for (int i = 0; i < moving.length; i++) {
-          corner[moving[i]] = ((highs >>> i & 1) == 0 ? box.low : box.high)[moving[i]];
+  private void study(Entrance entrance, long members) {
+    for (long rest = members & ~entrance.studiedMembers; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      for (int state = 0; state < entrance.family.rule(member).stateCount(); state++) {
+        Line[] lines = entrance.route(member).lines(state);
+        if (lines.length > 0 && form(lines).areThresholds) {
+          SumLines form = form(lines);
+          entrance.addingMembers |= form.hasTotal ? 1L << member : 0;
+          if (form.field() != null && (form.hasTotal || entrance.amountField == NO_FIELD)) {
+            entrance.amountField = index(entrance, form);
+          }
         }
-        if (choose(lines, corner) != choice) {
+      }
+    }
+    entrance.studiedMembers |= members;
+  }
+
+  private static int index(Entrance entrance, SumLines form) {
+    String field = form.field();
+    return field == null ? NO_FIELD : entrance.eventType().schema().indexOf(field);
+  }
+
+  public void start(RowColumns before) {
+    rows = before;
+    count = before.count;
+    kindCount = 0;
+    scratchUsed = 0;
+    totals.clear();
+  }
+
+  /**
+   * Takes each row's events of one entrance. Call it in the order of the entrances' last events.
+   *
+   * @param tallies by row, its tally of that {@link #field}, less {@code offset}
+   */
+  public void add(
+      Entrance entrance, long members, int field, Addends addends, int[] tallies, int offset) {
+    if (kindCount == kinds.size()) {
+      kinds.add(new Events());
+    }
+    Events events = kinds.get(kindCount++);
+    events.entrance = entrance;
+    events.members = members;
+    events.field = field;
+    for (int i = 0; i < count; i++) {
+      int tally = tallies[i] + offset;
+      events.lasts[i] = addends.last(tally);
+      events.counts[i] = addends.cells[tally + Addends.COUNT];
+      events.sums[i] = addends.cells[tally + Addends.SUM];
+      events.least[i] = addends.cells[tally + Addends.LEAST];
+      events.most[i] = addends.cells[tally + Addends.MOST];
+    }
+    events.moves.gather(matches, events.lasts, count);
+  }
+
+  /**
+   * Returns the rows after all the events, which are later than a time. It is null unless every
+   * order of the first row's events only adds.
+   */
+  public @Nullable RowColumns addUp(long afterNs) {
+    List<Events> all = kinds.subList(0, kindCount);
+    long members = 0;
+    for (Events events : all) {
+      members |= events.members;
+    }
+    for (long rest = members; rest != 0; rest &= rest - 1) {
+      if (!addUp(all, Long.numberOfTrailingZeros(rest), afterNs)) {
+        return null;
+      }
+    }
+    RowColumns after = rows;
+    for (Events events : all) {
+      boolean hasMove = events.moves.step(after, events.entrance, events.members, matches);
+      takeMarks(events.moves.marks);
+      if (!hasMove) {
+        return null;
+      }
+      after = events.moves.after;
+    }
+    // Those steps have given each total a word of its own.
+    for (Total total : totals) {
+      ShapePart part = Objects.requireNonNull(after.shape.part(total.member));
+      after.words[2 * after.shape.stamps + part.numberByVariable()[total.variable]] = total.end;
+    }
+    return after;
+  }
+
+  private boolean addUp(List<Events> all, int member, long afterNs) {
+    ShapePart part = rows.shape.part(member);
+    int firstTotal = totals.size();
+    @Nullable Line[] taken = new Line[all.size()];
+    for (int round = 0; round < 2; round++) {
+      for (int kind = 0; kind < all.size(); kind++) {
+        Events events = all.get(kind);
+        if ((events.members >>> member & 1) == 0) {
+          continue;
+        }
+        Line[] lines = events.entrance.route(member).lines(part == null ? 0 : part.state());
+        if (lines.length == 0) {
+          continue;
+        } else if (part == null || !isOfForm(events, lines, afterNs)) {
+          return false;
+        } else if (round == 0) {
+          taken[kind] = step(events, part, events.least, List.of(), 0);
+        }
+        if (round == 0
+            ? !stretch(events, part, form(lines), taken[kind])
+            : !takesAtEachCorner(events, part, taken[kind], firstTotal)) {
           return false;
         }
       }
@@ -172,28 +203,114 @@ public final class Sums {
     return true;
   }
 
-  /**
-   * Takes a step, and returns its line's number plus one, 0 for none, or -1 unless it only adds.
-   */
-  private int choose(Line[] lines, long[] variables) {
-    for (int i = 0; i < variables.length; i++) {
-      frame.setNumber(i, variables[i]);
-    }
-    Line line = frame.step(lines);
-    if (frame.overflowed() || frame.isLarge(lines[0])) {
-      return -1;
-    }
-    return line == null ? 0 : form(lines).adds(line) ? line.number() + 1 : -1;
+  private boolean isOfForm(Events events, Line[] lines, long afterNs) {
+    SumLines form = form(lines);
+    return form.areThresholds
+        && form.fromNs <= afterNs
+        && (form.field() == null || index(events.entrance, form) == events.field);
   }
 
-  /**
-   * Gives the row its totals. The last event of each entrance must have been stepped since they
-   * were added up, which gives each total a word of its own.
-   */
-  public void store() {
+  /** Makes room in the box for some events, whose least amounts have just taken a line. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean stretch(Events events, ShapePart part, SumLines form, @Nullable Line line) {
+    if (line == null || !form.adds(line)) {
+      return line == null;
+    }
+    ColumnFrame frame = events.moves.frame;
+    for (int set = 0; set < line.source().assignments().size(); set++) {
+      int variable = line.source().assignments().get(set).variable().index();
+      if (set > 0) {
+        step(events, part, events.least, List.of(), 0);
+      }
+      System.arraycopy(frame.numbers(variable), 0, byLeast, 0, count);
+      if (step(events, part, events.most, List.of(), 0) != line) {
+        return false;
+      }
+      long[] start = values(frame, part, variable);
+      stretch(total(part.member(), variable, start), events, start, frame.numbers(variable));
+    }
+    return true;
+  }
+
+  private void stretch(Total total, Events events, long[] start, long[] byMost) {
+    for (int i = 0; i < count; i++) {
+      long first = byLeast[i] - start[i];
+      long second = byMost[i] - start[i];
+      long least = events.least[i];
+      long width = events.most[i] - least;
+      long times = events.counts[i];
+      long sizes = Math.abs(first) | Math.abs(second) | Math.abs(least) | Math.abs(events.most[i]);
+      marks[i] |= (sizes >>> AMOUNT_BITS | times >>> COUNT_BITS) == 0 ? 0 : ALONE;
+      long slope = (second - first) / Math.max(1, width);
+      long added = times * first + slope * (events.sums[i] - times * least);
+      long low = Math.min(first, second);
+      long high = Math.max(first, second);
+      total.end[i] += added;
+      total.low[i] += high <= 0 ? added : times * Math.min(0, low);
+      total.high[i] += low >= 0 ? added : times * Math.max(0, high);
+    }
+  }
+
+  private Total total(int member, int variable, long[] start) {
     for (Total total : totals) {
-      ShapePart part = Objects.requireNonNull(row.shape.part(total.member));
-      row.words[2 * row.shape.stamps + part.numberByVariable()[total.variable]] = total.value;
+      if (total.member == member && total.variable == variable) {
+        return total;
+      }
+    }
+    totals.add(new Total(member, variable, copy(start), copy(start), copy(start)));
+    return totals.getLast();
+  }
+
+  private long[] copy(long[] column) {
+    if (scratchUsed == scratch.size()) {
+      scratch.add(new long[MOST]);
+    }
+    System.arraycopy(column, 0, scratch.get(scratchUsed), 0, count);
+    return scratch.get(scratchUsed++);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean takesAtEachCorner(Events events, ShapePart part, @Nullable Line line, int first) {
+    List<Total> own = totals.subList(first, totals.size());
+    boolean isSame = own.size() <= MOST_TOTALS;
+    for (int highs = 0; isSame && highs < 1 << own.size(); highs++) {
+      isSame =
+          step(events, part, events.least, own, highs) == line
+              && step(events, part, events.most, own, highs) == line;
+    }
+    return isSame;
+  }
+
+  /** Runs a part's lines on some amounts, with each of some totals at its low or its high. */
+  private @Nullable Line step(
+      Events events, ShapePart part, long[] amounts, List<Total> moving, int highs) {
+    ColumnFrame frame = events.moves.start(events.entrance, matches, count);
+    if (events.field != NO_FIELD) {
+      frame.setField(events.field, amounts);
+    }
+    for (int variable = 0; variable < part.numberByVariable().length; variable++) {
+      frame.setNumbers(variable, values(frame, part, variable));
+    }
+    for (int i = 0; i < moving.size(); i++) {
+      Total total = moving.get(i);
+      frame.setNumbers(total.variable, (highs >>> i & 1) == 0 ? total.low : total.high);
+    }
+    Line line = frame.step(events.entrance.route(part.member()).lines(part.state())[0]);
+    takeMarks(frame.marks);
+    return line;
+  }
+
+  private long[] values(ColumnFrame frame, ShapePart part, int variable) {
+    int number = part.numberByVariable()[variable];
+    Variables declared = rows.shape.family.rule(part.member()).variables();
+    return number == ShapePart.NONE
+        ? frame.constant(declared.initialNumber(variable))
+        : rows.words[2 * rows.shape.stamps + number];
+  }
+
+  private void takeMarks(int[] more) {
+    for (int i = 0; i < count; i++) {
+      marks[i] |= more[i];
     }
   }
 }

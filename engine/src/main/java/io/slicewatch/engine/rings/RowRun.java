@@ -127,6 +127,11 @@ public final class RowRun {
     return end;
   }
 
+  /** Gives a key that has no wide keys another kind than those with any other label. */
+  public void setApart(int key, char label) {
+    kinds[key] ^= (long) label << Short.SIZE;
+  }
+
   /** Brings the index up to date. */
   public void finish() {
     for (int k = 0; k < removedCount; k++) {

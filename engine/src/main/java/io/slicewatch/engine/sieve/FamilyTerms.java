@@ -99,6 +99,18 @@ final class FamilyTerms {
   /** The slots of the events that have a line to try where there is no instance, or are watched. */
   int openingSlots;
 
+  /** By slot, the entrance through which members take whole bindings in the pass. */
+  final @Nullable Entrance[] entrances = new Entrance[RuleFamily.MOST_SLOTS];
+
+  /** The slots of the events that have wide keys. */
+  int wideSlots;
+
+  /** The slots of the events that may add to a total, or -1 until {@link KeySums} has looked. */
+  int addingSlots = -1;
+
+  /** The heads of the keys whose events are being added up. */
+  final IntList summed = new IntList();
+
   /** Whether a key that has no row may get one. */
   boolean mayOpen;
 
@@ -179,6 +191,8 @@ final class FamilyTerms {
   /** Says that some members take the events of an entrance of whole bindings. */
   void admit(Entrance entrance, long some) {
     membersBySlot[entrance.slot] |= some;
+    entrances[entrance.slot] = entrance;
+    wideSlots |= entrance.isWide() ? 1 << entrance.slot : 0;
     openingSlots |= rings.moves().isInert(family.empty, entrance, some) ? 0 : 1 << entrance.slot;
   }
 
@@ -371,6 +385,9 @@ final class FamilyTerms {
     active = 0;
     hasDue = false;
     openingSlots = 0;
+    wideSlots = 0;
+    addingSlots = -1;
+    Arrays.fill(entrances, null);
     Arrays.fill(membersBySlot, 0);
     if (hasBusyParents()) {
       busyParents.clear();

@@ -1,39 +1,62 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.rings.RingStore;
 
 /**
- * Goes through the keys that have several events, in the order in which their events lie in memory,
- * and brings all that a few hundred of them need into the cache before {@link KeySteps} takes them.
- *
- * <p>A window is far larger than the processor's own cache, and a miss that is not overlapped with
- * others costs as much as a whole step.
+ * Goes through the keys of a pass, in the order in which their events lie in memory. A pass is
+ * larger than the processor's own cache, and a miss that is not overlapped with others costs as
+ * much as a whole step.
  */
 final class KeyScan {
   private static final int CHUNK = 256;
 
   private final RingStore rings;
-  private final MatchWindow window;
-  private final KeySteps steps;
+  private final PassMatches matches;
+  private final KeyRuns runs;
+  private final LoneKeys loneKeys;
+  private final KeySums sums;
   private final long[] hashes = new long[CHUNK];
 
-  KeyScan(RingStore rings, MatchWindow window, KeySteps steps) {
+  KeyScan(RingStore rings, MatchWindow window, UndoLog undoLog) {
     this.rings = rings;
-    this.window = window;
-    this.steps = steps;
+    this.matches = window.matches;
+    this.runs = new KeyRuns(rings, matches, undoLog);
+    this.loneKeys = new LoneKeys(window, runs);
+    this.sums = new KeySums(window, runs);
   }
 
-  void run() {
-    int[] heads = window.groups.several;
-    for (int from = 0; from < window.groups.severalCount; from += CHUNK) {
-      int count = Math.min(CHUNK, window.groups.severalCount - from);
+  void run(PassTerms pass, PassTimes times, KeySteps steps) {
+    IntList inOrder = new IntList();
+    runs.startPass(times);
+    sums.start(pass, times, inOrder);
+    for (int run = 0; run < matches.runCount; run++) {
+      int from = matches.runStarts[run];
+      int entrance = matches.entrances[from];
+      matches.fetch(run);
+      if (!pass.isParent[entrance] && pass.applying[entrance] != 0) {
+        sums.tally(from, matches.runStarts[run + 1], pass, times);
+        loneKeys.take(from, matches.runStarts[run + 1], pass, times, steps);
+      }
+    }
+    sums.finish(pass, times, inOrder);
+    takeInOrder(inOrder, steps);
+  }
+
+  private void takeInOrder(IntList heads, KeySteps steps) {
+    for (int from = 0; from < heads.size(); from += CHUNK) {
+      int count = Math.min(CHUNK, heads.size() - from);
       for (int i = 0; i < count; i++) {
-        hashes[i] = window.matches.hashes[heads[from + i]];
+        hashes[i] = matches.hashes[heads.get(from + i)];
       }
       rings.fetch(hashes, 0, count);
       for (int i = 0; i < count; i++) {
-        steps.takeSeveral(heads[from + i]);
+        steps.takeSeveral(heads.get(from + i));
       }
     }
+  }
+
+  long bytes() {
+    return sums.bytes();
   }
 }

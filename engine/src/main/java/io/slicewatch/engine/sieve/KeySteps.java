@@ -28,7 +28,6 @@ final class KeySteps {
   private final PassMatches matches;
   private final UndoLog undoLog;
   private final PassTerms pass;
-  private final KeySums sums;
   private final int turn;
   private final RowImage row = new RowImage();
   private final WideKeys wideKeys = new WideKeys();
@@ -58,7 +57,6 @@ final class KeySteps {
     this.matches = window.matches;
     this.undoLog = undoLog;
     this.pass = pass;
-    this.sums = new KeySums(window, pass, moves);
     this.times = times;
     this.turn = turn;
   }
@@ -111,10 +109,7 @@ final class KeySteps {
       return;
     }
     int count = window.collect(head, 0);
-    boolean isUsual = !mayRace && !isWide && eventful == 0 && slots == window.summaries[head];
-    if (isUsual && count >= KeySums.LEAST_EVENTS && takeAsSums(head, terms, count, members)) {
-      return;
-    } else if (!window.haveOneKey(count)) {
+    if (!window.haveOneKey(count)) {
       forwardEach(head, terms, count, members);
       return;
     }
@@ -134,21 +129,6 @@ final class KeySteps {
     eventful |=
         mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
     conclude(head, terms, count, members, eventful);
-  }
-
-  /** Takes a key whose events only add to totals, or changes nothing and returns false. */
-  private boolean takeAsSums(int head, FamilyTerms terms, int count, long members) {
-    read(terms);
-    long absent = members & ~row.shape.members;
-    if (absent != 0 && (!terms.mayOpen || heldByEngine(terms, absent) != 0)) {
-      return false;
-    }
-    undoLog.offer(head, place, row);
-    hasStepped = sums.play(row, count, times);
-    if (put()) {
-      undoLog.keep();
-    }
-    return hasStepped;
   }
 
   private long heldByEngine(FamilyTerms terms, long members) {

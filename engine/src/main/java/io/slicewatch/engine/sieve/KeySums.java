@@ -1,128 +1,240 @@
 package io.slicewatch.engine.sieve;
 
+import static io.slicewatch.rules.program.ColumnFrame.MOST;
+
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Addends;
-import io.slicewatch.engine.paths.Moves;
-import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.RowColumns;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.Sums;
+import io.slicewatch.engine.rings.RowGroup;
+import io.slicewatch.rules.program.ColumnFrame;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the events of a busy key in the order in which they lie in memory, if they only add to its
- * totals. Only the first of them and the last of each slot can leave a stamp, so only those are
- * stepped.
+ * Takes the keys with several events in a pass, if those only add to totals. The events are tallied
+ * run by run, as they lie in memory, and each key's row is then stepped once.
  */
 final class KeySums {
-  /** Fewer events are stepped sooner than their sums are checked. */
-  static final int LEAST_EVENTS = 32;
+  /** An <em>order</em> lists a key's tallies by their last events, with this many bits for each. */
+  private static final int ORDER_BITS = 5;
+
+  private static final int MOST_TALLIES = 8;
 
   private final MatchWindow window;
   private final PassMatches matches;
-  private final PassTerms pass;
-  private final Moves moves;
-  private final int[] lastBySlot = new int[RuleFamily.MOST_SLOTS];
-  private final @Nullable Addends[] addendsBySlot = new Addends[RuleFamily.MOST_SLOTS];
-
-  KeySums(MatchWindow window, PassTerms pass, Moves moves) {
-    this.window = window;
-    this.matches = window.matches;
-    this.pass = pass;
-    this.moves = moves;
-  }
+  private final KeyRuns runs;
+  private final Sums sums;
+  private final Addends addends = new Addends();
+  private final ColumnFrame frame = new ColumnFrame();
+  private final List<FamilyTerms> families = new ArrayList<>();
 
   /**
-   * Plays the due events among the first so many of the window's order, for every member that takes
-   * them. If it returns false they must be played one by one, and the row is spoilt.
+   * By head, the first of its key's tallies, or 0 if it has none. A key has one for each slot in
+   * its summary.
    */
-  boolean play(RowImage row, int count, PassTimes times) {
-    long byNs = times.untilNs() + times.errorNs();
-    int first = findEnds(count, times);
-    if (first == MatchWindow.NONE
-        || row.firstDeadlineNs() <= byNs
-        || !step(row, first)
-        || row.firstDeadlineNs() <= byNs) {
-      return false;
-    }
-    Sums sums = moves.sums;
-    sums.start(row, matches.timesNs[first]);
-    int[] lasts =
-        Arrays.stream(lastBySlot)
-            .filter(last -> last != MatchWindow.NONE && last != first)
-            .boxed()
-            .sorted(window::compare)
-            .mapToInt(Integer::intValue)
-            .toArray();
-    for (int last : lasts) {
-      int entrance = matches.entrances[last];
-      Addends addends = sums.addends(pass.entrances[entrance], pass.applying[entrance]);
-      addendsBySlot[slot(last)] = addends;
-      if (addends == null) {
-        return false;
-      }
-    }
-    if (!gather(count, first, times) || !sums.addUp()) {
-      return false;
-    }
-    for (int last : lasts) {
-      if (!step(row, last)) {
-        return false;
-      }
-    }
-    sums.store();
-    return row.firstDeadlineNs() > byNs;
+  private int[] talliesByHead = {};
+
+  // By match or key of a run.
+  private final int[] positions = new int[MOST + 1];
+  private final int[] tallies = new int[MOST + 1];
+  private final int[] fieldsAt = new int[MOST + 1];
+  private final long[] timesNs = new long[MOST + 1];
+  private final long[] orders = new long[MOST];
+
+  KeySums(MatchWindow window, KeyRuns runs) {
+    this.window = window;
+    this.matches = window.matches;
+    this.runs = runs;
+    this.sums = new Sums(matches, runs.marks);
   }
 
-  /** Finds the last due event of each slot, and returns the first of all. */
-  private int findEnds(int count, PassTimes times) {
-    Arrays.fill(lastBySlot, MatchWindow.NONE);
-    int first = MatchWindow.NONE;
+  /** Picks the keys whose events may be sums, and adds the others that have several to a list. */
+  void start(PassTerms pass, PassTimes times, IntList others) {
+    if (talliesByHead.length < matches.size) {
+      talliesByHead = new int[matches.hashes.length];
+    }
+    Arrays.fill(talliesByHead, 0, matches.size, 0);
+    addends.clear();
+    families.clear();
+    for (int i = 0; i < window.groups.severalCount; i++) {
+      int head = window.groups.several[i];
+      int summary = window.summaries[head];
+      FamilyTerms terms = pass.families[matches.entrances[head]];
+      if (!mayBeSums(terms, summary, pass, times)) {
+        others.add(head);
+        continue;
+      } else if (terms.summed.size() == 0) {
+        families.add(terms);
+      }
+      terms.summed.add(head);
+      talliesByHead[head] = addends.start(Integer.bitCount(summary));
+    }
+  }
+
+  private boolean mayBeSums(FamilyTerms terms, int summary, PassTerms pass, PassTimes times) {
+    if (terms.addingSlots < 0) {
+      findAmounts(terms, pass);
+    }
+    return (summary & terms.addingSlots) != 0
+        && (summary & (MatchWindow.UNUSUAL | terms.wideSlots)) == 0
+        && Integer.bitCount(summary) <= MOST_TALLIES
+        && (times.errorNs() == 0 || !terms.rivalries.mayMatter(summary, terms.membersOf(summary)));
+  }
+
+  private void findAmounts(FamilyTerms terms, PassTerms pass) {
+    terms.addingSlots = 0;
+    for (Entrance entrance : terms.entrances) {
+      if (entrance != null && sums.mayAdd(entrance, pass.applying[entrance.id])) {
+        terms.addingSlots |= 1 << entrance.slot;
+      }
+    }
+  }
+
+  /** Tallies the matches of those keys in the run from one position to another. */
+  void tally(int from, int to, PassTerms pass, PassTimes times) {
+    Entrance entrance = pass.entrances[matches.entrances[from]];
+    if (pass.families[entrance.id].summed.size() == 0) {
+      return;
+    }
+    int picked = pick(from, to);
+    int count = listDue(picked, (1 << entrance.slot) - 1, times);
+    int field = sums.field(entrance, pass.applying[entrance.id]);
+    frame.events(entrance.eventType(), matches.bytes, fieldsAt, timesNs, count);
+    add(field == Sums.NO_FIELD ? frame.constant(0) : frame.field(field), count);
+  }
+
+  private int pick(int from, int to) {
+    int[] heads = window.groups.heads;
+    int count = 0;
+    for (int position = from; position < to; position++) {
+      int first = talliesByHead[heads[position]];
+      positions[count] = position;
+      tallies[count] = first;
+      count += -first >>> 31;
+    }
+    return count;
+  }
+
+  /** Keeps the picked matches that are due. Keys that share a hash lose their tallies. */
+  private int listDue(int picked, int earlierSlots, PassTimes times) {
+    int count = 0;
+    for (int i = 0; i < picked; i++) {
+      int position = positions[i];
+      int head = window.groups.heads[position];
+      if (!matches.haveOneKey(position, head)) {
+        talliesByHead[head] = 0;
+      }
+      int rank = Integer.bitCount(window.summaries[head] & earlierSlots);
+      long timeNs = matches.timesNs[position];
+      tallies[count] = tallies[i] + rank * Addends.WIDTH;
+      positions[count] = position;
+      fieldsAt[count] = matches.fieldsAt[position];
+      timesNs[count] = timeNs;
+      count += times.isDue(timeNs) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void add(long[] amounts, int count) {
     for (int i = 0; i < count; i++) {
-      int position = window.order[i];
-      if (times.isDue(matches.timesNs[position])) {
-        int slot = slot(position);
-        if (lastBySlot[slot] == MatchWindow.NONE
-            || window.compare(position, lastBySlot[slot]) > 0) {
-          lastBySlot[slot] = position;
+      if (addends.add(tallies[i], amounts[i], timesNs[i], positions[i])
+          && window.compare(positions[i], addends.last(tallies[i])) > 0) {
+        addends.setLast(tallies[i], positions[i]);
+      }
+    }
+  }
+
+  /** Steps the keys, once all runs are tallied, and adds those that it cannot to a list. */
+  void finish(PassTerms pass, PassTimes times, IntList others) {
+    for (FamilyTerms terms : families) {
+      for (int from = 0; from < terms.summed.size(); from += MOST) {
+        int count = 0;
+        for (int i = from; i < Math.min(terms.summed.size(), from + MOST); i++) {
+          int head = terms.summed.get(i);
+          if (talliesByHead[head] == 0) {
+            others.add(head);
+          } else {
+            positions[count++] = head;
+          }
         }
-        first = first == MatchWindow.NONE || window.compare(position, first) < 0 ? position : first;
+        count = terms.family.wide == 0 ? runs.withoutBusyParents(terms, positions, count) : count;
+        runs.run.find(matches, positions, count);
+        partByOrder(count);
+        runs.take(terms, positions, count, group -> step(group, terms, pass, times));
+      }
+      terms.summed.clear();
+    }
+    for (int i = 0; i < runs.left.size(); i++) {
+      others.add(runs.left.get(i));
+    }
+    runs.left.clear();
+  }
+
+  private void partByOrder(int count) {
+    for (int key = 0; key < count; key++) {
+      int summary = window.summaries[positions[key]];
+      long order = order(talliesByHead[positions[key]], Integer.bitCount(summary));
+      orders[key] = order << RuleFamily.MOST_SLOTS | summary;
+      runs.run.setApart(key, (char) ((orders[key] * 0x9E37_79B9_7F4A_7C15L) >>> 48));
+    }
+  }
+
+  /** Lists the tallies that are not empty, each as its index plus one, from the lowest bits on. */
+  private long order(int first, int count) {
+    long order = 0;
+    for (int index = 0; index < count; index++) {
+      int tally = first + index * Addends.WIDTH;
+      if (addends.isEmpty(tally)) {
+        continue;
+      }
+      int rank = 0;
+      for (int other = first; other < first + count * Addends.WIDTH; other += Addends.WIDTH) {
+        if (other != tally && !addends.isEmpty(other)) {
+          rank += window.compare(addends.last(other), addends.last(tally)) >>> 31;
+        }
+      }
+      order |= (index + 1L) << (rank * ORDER_BITS);
+    }
+    return order;
+  }
+
+  private @Nullable RowColumns step(
+      RowGroup group, FamilyTerms terms, PassTerms pass, PassTimes times) {
+    long order = orders[group.keys[0]];
+    for (int i = 0; i < group.before.count; i++) {
+      tallies[i] = talliesByHead[group.positions[i]];
+      if (orders[group.keys[i]] != order) {
+        return null;
       }
     }
-    return first;
-  }
-
-  /** Takes the due events but the first, and tells whether all the events have its key. */
-  private boolean gather(int count, int first, PassTimes times) {
-    boolean isSame = true;
-    for (int i = 0; i < count; i++) {
-      int position = window.order[i];
-      isSame &= matches.haveOneKey(first, position);
-      if (position != first && times.isDue(matches.timesNs[position])) {
-        Addends addends = addendsBySlot[slot(position)];
-        Objects.requireNonNull(addends).add(matches.bytes, matches.fieldsAt[position]);
-      }
+    sums.start(group.before);
+    for (long rest = order >>> RuleFamily.MOST_SLOTS; rest != 0; rest >>>= ORDER_BITS) {
+      int offset = ((int) (rest & ((1 << ORDER_BITS) - 1)) - 1) * Addends.WIDTH;
+      Entrance entrance = pass.entrances[matches.entrances[addends.last(tallies[0] + offset)]];
+      long members = pass.applying[entrance.id];
+      sums.add(entrance, members, sums.field(entrance, members), addends, tallies, offset);
     }
-    return isSame;
+    RowColumns after = sums.addUp(times.cutNs());
+    if (after == null || mayRestartAndFallDue(after, times)) {
+      return null;
+    }
+    runs.markEventful(terms, terms.membersOf(window.summaries[group.positions[0]]), after);
+    return after;
   }
 
-  private int slot(int position) {
-    return RowImage.slot(matches.origins[position]);
+  /** Whether a timer that one event restarts could fall due before the next. */
+  private static boolean mayRestartAndFallDue(RowColumns rows, PassTimes times) {
+    long shortestNs = RowColumns.least(rows.shape.shortestNs, 0, rows.shape.stamps);
+    return rows.shape.timed != 0
+        && times.cutNs() + shortestNs <= times.untilNs() + 2L * times.errorNs();
   }
 
-  private boolean step(RowImage row, int position) {
-    int entrance = matches.entrances[position];
-    long refused =
-        moves.step(
-            row,
-            pass.entrances[entrance],
-            pass.applying[entrance],
-            matches.bytes,
-            matches.fieldsAt[position],
-            matches.timesNs[position],
-            matches.origins[position],
-            true);
-    return refused == 0;
+  long bytes() {
+    return (long) Integer.BYTES * talliesByHead.length + addends.bytes();
   }
 }

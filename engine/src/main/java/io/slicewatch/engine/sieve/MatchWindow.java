@@ -198,8 +198,11 @@ final class MatchWindow {
   private int countDue(PassTimes times, int from, int to) {
     int count = 0;
     for (int position = from; position < to; position++) {
-      int isElsewhere = -(matches.flags[position] & MatchColumns.ELSEWHERE) >>> 31;
-      count += times.oneIfDue(matches.timesNs[position]) & ~isElsewhere;
+      count += times.isDue(matches.timesNs[position]) ? 1 : 0;
+    }
+    boolean isAnyElsewhere = (matches.allFlags & MatchColumns.ELSEWHERE) != 0;
+    for (int position = isAnyElsewhere ? from : to; position < to; position++) {
+      count -= !matches.counts(position) && times.isDue(matches.timesNs[position]) ? 1 : 0;
     }
     return count;
   }

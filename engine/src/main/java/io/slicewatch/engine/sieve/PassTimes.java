@@ -73,16 +73,6 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     }
   }
 
-  /** Returns 1 if a time is due, and otherwise 0, with no branch. */
-  int oneIfDue(long timeNs) {
-    return (int) ((isLess(cutNs, timeNs) & ~isLess(untilNs, timeNs)) >>> 63);
-  }
-
-  /** The answer is the top bit. */
-  private static long isLess(long a, long b) {
-    return (a & ~b) | (~(a ^ b) & (a - b));
-  }
-
   boolean isDue(long timeNs) {
     return timeNs > cutNs && timeNs <= untilNs;
   }

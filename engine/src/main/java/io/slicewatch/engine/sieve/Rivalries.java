@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the members of a family for which one key's events may race, to some effect. */
 final class Rivalries {
@@ -20,6 +21,7 @@ final class Rivalries {
   private static final int MOST_RIVALS = 64;
 
   private static final int MOST_TABLES = 256;
+  private static final int RECENT_TABLES = 31;
 
   /** By two slots, the members for which their order matters, or which they start one timer of. */
   private static final class Table {
@@ -30,12 +32,14 @@ final class Rivalries {
     long known;
 
     long concerned;
+    int slots;
   }
 
   private final RuleFamily family;
   private final IntFunction<RaceTerms> terms;
   private final Sources sources;
   private final Map<Integer, Table> tables = new HashMap<>();
+  private final @Nullable Table[] recent = new Table[RECENT_TABLES];
   private final EventBlock pair = new EventBlock(2);
 
   /** By slot, the latest that any event so far may have happened, and a bit for each grade. */
@@ -55,13 +59,14 @@ final class Rivalries {
   }
 
   private Table table(int slots, long members) {
-    Table table = tables.get(slots);
-    if (table == null) {
+    Table table = recent[slots % RECENT_TABLES];
+    if (table == null || table.slots != slots) {
       if (tables.size() == MOST_TABLES) {
         tables.clear();
       }
-      table = new Table();
-      tables.put(slots, table);
+      table = tables.computeIfAbsent(slots, _ -> new Table());
+      table.slots = slots;
+      recent[slots % RECENT_TABLES] = table;
     }
     for (long rest = members & ~table.known; rest != 0; rest &= rest - 1) {
       add(table, slots, Long.numberOfTrailingZeros(rest));

@@ -37,7 +37,7 @@ public final class Sieve implements PassFilter {
   final RingStore rings;
   final HandOvers handOvers;
   BatchMatcher matcher;
-  LoneKeys loneKeys;
+  KeyScan scan;
   MatchWindow window;
   UndoLog undoLog;
 
@@ -69,7 +69,7 @@ public final class Sieve implements PassFilter {
     matcher = new BatchMatcher(rings.families(), engine.range(), engine.sources());
     window = new MatchWindow(matcher.matches, engine.sources());
     undoLog = new UndoLog();
-    loneKeys = new LoneKeys(rings, window, undoLog);
+    scan = new KeyScan(rings, window, undoLog);
   }
 
   public RingStore rings() {
@@ -102,7 +102,7 @@ public final class Sieve implements PassFilter {
 
   /** Returns the size of the working arrays. */
   public long bytes() {
-    return window.bytes() + undoLog.bytes();
+    return window.bytes() + undoLog.bytes() + scan.bytes();
   }
 
   @Override

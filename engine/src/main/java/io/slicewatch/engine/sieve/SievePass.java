@@ -152,8 +152,7 @@ final class SievePass {
     int[] counts = window.countDue(times, terms.entrances.length);
     weighParents(terms, counts);
     KeySteps steps = new KeySteps(rings, window, sieve.undoLog, terms, times, number);
-    sieve.loneKeys.takeAll(terms, times, steps);
-    new KeyScan(rings, window, steps).run();
+    sieve.scan.run(terms, times, steps);
     for (int i = 0; i < parents.size(); i++) {
       int entrance = matches.entrances[parents.get(i)];
       steps.forwarded.add(parents.get(i), terms.families[entrance], terms.applying[entrance]);

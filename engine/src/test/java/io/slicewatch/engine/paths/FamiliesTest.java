@@ -175,13 +175,31 @@ class FamiliesTest {
         """
             .formatted(limit));
     step("open", 100, 1);
-    moves.sums.start(row, 5);
+    RowColumns rows = new RowColumns();
+    rows.start(row.shape, 1);
+    IntStream.range(0, rows.wordCount()).forEach(word -> rows.words[word][0] = row.words[word]);
+    MatchColumns matches = new MatchColumns();
+    int[] marks = new int[1];
+    Sums sums = new Sums(matches, marks);
+    Addends addends = new Addends();
+    sums.start(rows);
     for (String name : List.of("open", "shut")) {
-      Addends addends = requireNonNull(moves.sums.addends(entrance(name), 1));
-      List.of(5L, 20L, 10L).forEach(amount -> addends.add(fields(name, amount), 0));
+      int tally = addends.start(1);
+      for (long amount : List.of(5L, 20L, 10L)) {
+        byte[] fields = fields(name, amount);
+        matches.reserve(1, 0);
+        matches.fieldsAt[matches.size] = matches.addBytes(fields, 0, fields.length);
+        matches.timesNs[matches.size] = 6L + matches.size;
+        addends.add(tally, amount, matches.timesNs[matches.size], matches.size++);
+      }
+      sums.add(entrance(name), 1, sums.field(entrance(name), 1), addends, new int[] {tally}, 0);
     }
 
-    assertThat(moves.sums.addUp()).isEqualTo(isSure);
+    RowColumns after = sums.addUp(5);
+
+    assertThat(after != null).isEqualTo(isSure);
+    assertThat(marks).containsExactly(0);
+    assertThat(after == null ? 100 : after.words[2 * after.shape.stamps][0]).isEqualTo(100);
   }
 
   @Test

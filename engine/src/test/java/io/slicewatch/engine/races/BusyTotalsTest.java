@@ -120,7 +120,7 @@ final class BusyTotalsTest {
       String type = i % 600 == 0 ? "audit" : random.nextInt(5) < 3 ? "up" : "down";
       Map<String, Object> fields =
           Map.of(
-              "k", i % 600 != 0 && random.nextInt(5) == 0 ? "other" : "busy",
+              "k", i % 600 != 0 && random.nextInt(5) == 0 ? "other" + random.nextInt(4) : "busy",
               "note", "x".repeat(random.nextInt(4)),
               "m", random.nextLong(4),
               "n", random.nextLong(least, 9));

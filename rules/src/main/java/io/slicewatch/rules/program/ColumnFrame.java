@@ -120,7 +120,7 @@ public final class ColumnFrame {
     long[] holds = guard.numbers(this);
     long first = holds[0];
     for (int i = 0; i < count; i++) {
-      marks[i] |= holds[i] == first ? 0 : OTHER_LINES;
+      marks[i] |= (int) (holds[i] ^ first) * OTHER_LINES;
     }
     used = before;
     return first != 0;
@@ -158,12 +158,22 @@ public final class ColumnFrame {
     return scratch.get(used++);
   }
 
-  /** Returns the values of a field that is a number or a bool. */
-  long[] field(int index) {
+  private long[] fieldColumn(int index) {
     while (fields.size() <= index) {
       fields.add(new long[MOST]);
     }
-    long[] values = fields.get(index);
+    return fields.get(index);
+  }
+
+  /** Gives a field that is a number other values than the events have. No step may precede it. */
+  public void setField(int index, long[] values) {
+    System.arraycopy(values, 0, fieldColumn(index), 0, count);
+    knownFields.set(index);
+  }
+
+  /** Returns the values of a field that is a number or a bool. */
+  public long[] field(int index) {
+    long[] values = fieldColumn(index);
     if (!knownFields.get(index)) {
       knownFields.set(index);
       moveOffsetsTo(index);
@@ -204,6 +214,11 @@ public final class ColumnFrame {
       cells = cells.length >= MOST * width ? cells : new long[MOST * width];
       for (int i = 0; i < count; i++) {
         type.decode(bytes, fieldsAt[i], false, null, cells, i * width);
+      }
+      for (int field = -1; (field = knownFields.nextSetBit(field + 1)) >= 0; ) {
+        for (int i = 0; i < count; i++) {
+          cells[i * width + field * EventType.FIELD_CELLS] = fields.get(field)[i];
+        }
       }
     }
     boolean hasOverflowed = frame.overflowed;

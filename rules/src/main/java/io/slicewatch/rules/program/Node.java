@@ -214,7 +214,7 @@ final class Node {
       case CONSTANT -> frame.constant(operand);
       case VARIABLE -> frame.numbers[(int) operand];
       case NUMBER_FIELD -> frame.field((int) operand / EventType.FIELD_CELLS);
-      case COMPARE, ARITHMETIC -> operateOnEach(frame);
+      case COMPARE, ARITHMETIC, AND, OR -> operateOnEach(frame);
       default -> frame.oneByOne(this);
     };
   }
@@ -228,6 +228,10 @@ final class Node {
     if (op == Op.COMPARE) {
       for (int i = 0; i < frame.count; i++) {
         results[i] = accepts(Long.compare(a[i], b[i]));
+      }
+    } else if (op != Op.ARITHMETIC) {
+      for (int i = 0; i < frame.count; i++) {
+        results[i] = op == Op.AND ? a[i] & b[i] : a[i] | b[i];
       }
     } else {
       for (int i = 0; i < frame.count; i++) {
