@@ -6,7 +6,10 @@ import static io.slicewatch.cli.Terminal.millis;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +37,7 @@ final class StatusText {
                 count(status.path("accepted")),
                 count(status.path("instances")),
                 millis(status.path("lag_ms"))));
+    describeReleases();
     if (!status.path("partial").isEmpty()) {
       out.append(
           "These figures are partial: this node has not heard of all %s.%n"
@@ -71,6 +75,41 @@ final class StatusText {
             ? moves
             : moves.subList(Math.max(0, moves.size() - USUAL_MOVES), moves.size()));
     return out.toString();
+  }
+
+  private void describeReleases() {
+    Map<String, List<String>> nodesByRelease = new TreeMap<>();
+    for (JsonNode node : status.path("nodes")) {
+      if (node.hasNonNull("release")) {
+        nodesByRelease
+            .computeIfAbsent(text(node.path("release")), _ -> new ArrayList<>())
+            .add(text(node.path("id")));
+      }
+    }
+    int level = status.path("level").asInt(0);
+    if (nodesByRelease.size() == 1) {
+      boolean canRise =
+          status
+              .path("nodes")
+              .valueStream()
+              .allMatch(node -> node.path("highest_level").asInt(0) > level);
+      out.append(
+          "Release %s, level %d.%s%n"
+              .formatted(
+                  String.join("", nodesByRelease.keySet()),
+                  level,
+                  canRise ? " To finish the upgrade: slicewatch upgrade finalize" : ""));
+    } else if (!nodesByRelease.isEmpty()) {
+      out.append("Level %d. The nodes run different releases:%n".formatted(level));
+      nodesByRelease.forEach((release, nodes) ->
+          out.append(
+              "  %s on %s%n"
+                  .formatted(
+                      release,
+                      nodes.size() > maxRows
+                          ? nodes.size() + " nodes"
+                          : String.join(", ", nodes))));
+    }
   }
 
   private String state() {

@@ -6,7 +6,9 @@ import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
+import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,7 +54,30 @@ final class Changes {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
-    return begin(slim(map), files, request.edit(), drained, Map.of(), suspended, request.fresh());
+    ClusterMap slimmed = FileHistory.trim(slim(map));
+    return withRevision(
+        begin(
+            slimmed,
+            files,
+            request.edit(),
+            drained,
+            Map.of(),
+            suspended,
+            request.fresh(),
+            map.level()),
+        request.revision());
+  }
+
+  /** Says who asked for the change that has just been started. */
+  static ClusterMap withRevision(ClusterMap map, Revision revision) {
+    return map.with(map.changes().getLast().with(revision));
+  }
+
+  /** Starts a change that raises the cluster's level. */
+  static ClusterMap raiseLevel(ClusterMap map, int level) {
+    Change last = map.inForce();
+    return begin(
+        map, last.ruleFiles(), RuleEdit.NONE, Set.of(), Map.of(), last.suspended(), false, level);
   }
 
   /** Starts a change that adds lanes. */
@@ -88,7 +113,15 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> stopsNs,
       Map<String, String> suspended) {
-    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, retired, stopsNs, suspended, false);
+    return begin(
+        map,
+        map.inForce().ruleFiles(),
+        RuleEdit.NONE,
+        retired,
+        stopsNs,
+        suspended,
+        false,
+        map.level());
   }
 
   private static ClusterMap begin(
@@ -98,7 +131,8 @@ final class Changes {
       Set<Integer> retired,
       Map<Integer, Long> earlyStopsNs,
       Map<String, String> suspended,
-      boolean fresh) {
+      boolean fresh,
+      int level) {
     Change last = map.inForce();
     Change next =
         new Change(
@@ -113,7 +147,9 @@ final class Changes {
             Set.of(),
             false,
             true,
-            true);
+            true,
+            null,
+            level);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

@@ -102,6 +102,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       throw new WireException("a retired source must say hello again");
     }
     long nowNs = lane.nowNs();
+    if (passesOver(source, frame, nowNs)) {
+      return;
+    }
     // A frame that an older connection held up says nothing about the source's last hello.
     if (equals(source.session)) {
       lane.registry().resumed(source, nowNs);
@@ -109,10 +112,16 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     sendCredit(nowNs);
+    // A write costs less now than after the commit, when the socket has left the processor's cache.
+    boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
+    if (isAnswered) {
+      sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
+    }
+    boolean waitsForCommit = frame.wantsAck() && !isAnswered;
     unaskedNext = source.nextSequence;
     unaskedRefused = source.refused;
-    unaskedOffset = frame.wantsAck() ? NO_OFFSET : lane.draftOffset();
-    if (frame.wantsAck()) {
+    unaskedOffset = waitsForCommit ? NO_OFFSET : lane.draftOffset();
+    if (waitsForCommit) {
       int asker = handle;
       long next = source.nextSequence;
       long refused = source.refused;
@@ -122,6 +131,25 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
           frame.isAwaited(),
           clock -> new Reply.Ack(asker, next, refused, clock));
     }
+  }
+
+  /**
+   * A tentative frame whose arrival does not prove its bounds counts as a question for the time.
+   * The frames that were under way behind it will come again too.
+   */
+  private boolean passesOver(Source source, DataFrame frame, long nowNs) {
+    if (frame.firstSequence() > source.nextSequence) {
+      return equals(source.awaitedAgainOn);
+    } else if (frame.isTentative() && frame.firstSequence() + frame.count() > source.nextSequence) {
+      ClockReading arrival = lane.reading(frame.stampNs(), nowNs - client.waitedNs());
+      if (!frame.arrivedAsExpected(arrival)) {
+        source.awaitedAgainOn = this;
+        client.send(new Reply.SendAgain(handle, source.nextSequence, arrival).encode());
+        return true;
+      }
+    }
+    source.awaitedAgainOn = null;
+    return false;
   }
 
   private void request(Request request) {
@@ -142,13 +170,21 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
    * lane commits nothing, or has news that goes with an answer to such a request.
    */
   private void tellTime(Request.AskTime ask, long nowNs) {
-    if (lane.isCommitted(unaskedOffset)
-        && periodNs == lane.periodNs()
-        && nodes.equals(lane.nodes())) {
-      unaskedOffset = NO_OFFSET;
-      client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, ClockReading.NONE).encode());
+    if (hasUnaskedAck()) {
+      sendUnaskedAck(ClockReading.NONE);
     }
     client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs - client.waitedNs())).encode());
+  }
+
+  private boolean hasUnaskedAck() {
+    return lane.isCommitted(unaskedOffset)
+        && periodNs == lane.periodNs()
+        && nodes.equals(lane.nodes());
+  }
+
+  private void sendUnaskedAck(ClockReading clock) {
+    unaskedOffset = NO_OFFSET;
+    client.send(new Reply.Ack(handle, unaskedNext, unaskedRefused, clock).encode());
   }
 
   private void hello(Request.Hello hello, long nowNs) {
@@ -224,6 +260,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
 
   private void letGo(Source source) {
     source.connections--;
+    source.awaitedAgainOn = null;
     if (equals(source.session)) {
       source.session = null;
     }

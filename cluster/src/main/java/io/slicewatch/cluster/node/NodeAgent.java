@@ -31,6 +31,7 @@ import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
@@ -107,7 +108,11 @@ public final class NodeAgent implements Actor {
     long bootId = context.random().nextLong(1, Long.MAX_VALUE);
     this.context = context;
     this.config = config;
-    this.self = config.self().withBoot(bootId);
+    this.self =
+        config
+            .self()
+            .withBoot(bootId)
+            .with(Member.Abilities.own(config.self().abilities().maxSources()));
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs, context::uptime);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
@@ -187,7 +192,7 @@ public final class NodeAgent implements Actor {
       case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
       case ControlMessage.Stumbled stumbled -> takeStumble(from, stumbled.node());
       case ControlMessage.Ping ping -> takePing(from, ping);
-      case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong.round());
+      case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong);
       case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
       case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
@@ -204,7 +209,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePing(Address from, ControlMessage.Ping ping) {
-    context.send(from, new ControlMessage.Pong(ping.round()));
+    context.send(from, linkTimer.answer(ping));
     if (ping.doubts()) {
       linkTimer.doubtedBy(from.node());
     }
@@ -327,6 +332,7 @@ public final class NodeAgent implements Actor {
       next = delta.applyTo(next);
     }
     if (map == null || next.version() > map.version()) {
+      Release.requireSupportFor(next);
       map = next;
       peers.learn(next, next.ancestry());
       context.send(controller(), new Learned(next));

@@ -17,6 +17,7 @@ import io.slicewatch.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -128,7 +129,13 @@ public final class ClusterAccess {
     return map;
   }
 
-  /** The same, once the cluster has logs. */
+  /** A map with all that the controller had decided when this was called. */
+  public ClusterMap newestMap() {
+    control(new Request.CatchUp(), Reply.Done.class);
+    return Objects.requireNonNullElseGet(view().map(), this::map);
+  }
+
+  /** The newest map that this node has, once the cluster has logs. */
   public ClusterMap mapWithLogs() {
     ClusterMap map = map();
     if (map.logs().isEmpty()) {
