@@ -45,7 +45,8 @@ public final class RuleVersion {
   private final Layout layout;
 
   private final Variables variables;
-  private final List<Route> routes = new ArrayList<>();
+  private final List<String> eventNames;
+ private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
 
   private volatile @Nullable SplicedRule spliced;
@@ -69,6 +70,7 @@ public final class RuleVersion {
     this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
+    this.eventNames = this.written.triggers().stream().map(Trigger::event).distinct().toList();
     this.levels = written.levels();
     this.layout = new Layout(written, history.ownParameter);
     this.variables = new Variables(written.variables());
@@ -200,7 +202,7 @@ public final class RuleVersion {
 
   /** The names of the event types that the rule uses, once each. */
   public List<String> eventNames() {
-    return written.triggers().stream().map(Trigger::event).distinct().toList();
+    return eventNames;
   }
 
   public int parameterCount() {

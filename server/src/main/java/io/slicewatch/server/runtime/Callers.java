@@ -1,5 +1,6 @@
 package io.slicewatch.server.runtime;
 
+import java.util.Iterator;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.runtime.Message;
