@@ -46,7 +46,7 @@ public final class RuleVersion {
 
   private final Variables variables;
   private final List<String> eventNames;
- private final List<Route> routes = new ArrayList<>();
+  private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
 
   private volatile @Nullable SplicedRule spliced;

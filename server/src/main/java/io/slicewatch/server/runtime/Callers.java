@@ -1,10 +1,10 @@
 package io.slicewatch.server.runtime;
 
-import java.util.Iterator;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
