@@ -25,7 +25,17 @@ These were weighed by reasoning. The aim was that lanes, shards and the engine k
 
 ## Figures
 
-None yet.
+One run of three secured nodes, with 200 teams of 15 rules each. The nodes and the commands shared three cores of a busy machine, and each command's time includes the start of its JVM.
+
+| | Seconds |
+|---|---|
+| Adding 200 teams over HTTP, one by one | 5.4 |
+| Applying all 3,000 rules in one request | 3.0 |
+| One team's `rules apply`, and its `rollback` | 3.7, 2.5 |
+| `rules list`, `history`, `show`, `diff` and `mute`, and `teams list` | 0.9 to 1.6 |
+
+One team had 30,000 instances and another 25,500, against quotas of 29,000. `status` warned of both. A node was then killed, and the one suspension came 100 s after the events.
+The 60 s start again when the leader changes or the counted use dips, as it does while a range has no report. That errs towards suspending nothing.
 
 ## Left
 
