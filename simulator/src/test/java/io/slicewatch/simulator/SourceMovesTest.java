@@ -230,6 +230,8 @@ class SourceMovesTest {
   @Test
   void sourcesThatShareConnectionsMoveBothWaysAtOnce() {
     Rig rig = new Rig(1);
+    // A node that has heard of only one open lane would send every source there.
+    rig.world.runFor(Duration.ofMillis(100));
     EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
     EmitterHost host = new EmitterHost(rig.world, rig.world.addHost(100), rig.cluster.endpoints());
     List<Emitter> emitters =
@@ -238,6 +240,7 @@ class SourceMovesTest {
             .toList();
     rig.world.runFor(Duration.ofSeconds(1));
     List<String> onFirst = rig.namesOn(0);
+    assertThat(onFirst).hasSizeBetween(1, emitters.size() - 1);
 
     rig.shed(0, 1);
     rig.shed(1, 1);

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.control.ControlMessage.Ping;
+import io.slicewatch.cluster.control.ControlMessage.Pong;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
@@ -21,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that loses packets, or keeps stalling, looks to itself just as if its partner did. But
  * all of its links are late, and only one of its partner's. A node takes the blame only if its
  * answers are late again and again, so one long pause, which is a failover's business, condemns
- * nobody.
+ * nobody. Nor do short waits for a core, at either end: they hardly delay an alert, and to move a
+ * busy node's logs would only make the next node as busy.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
   private static final int ROUNDS_OF_A_DOUBT = 100;
+  private static final int ROUNDS_OF_A_STALL = 4;
   private static final int BYSTANDERS = 3;
   private static final int MOST_DOUBTED = 8;
+
+  /** A longer round shows that the process was held up. */
+  private static final long LONGEST_PROMPT_ROUND_NS = ROUND_NS * 6 / 5;
 
   /** The last 50 rounds count. */
   private static final long WINDOW = (1L << 50) - 1;
@@ -47,6 +53,9 @@ final class LinkTimer {
 
     /** The same, set if late answers came. After one long pause they all come together. */
     long lapsed;
+
+    /** Those lapses that no short wait for a core explains. */
+    long faults;
 
     int rounds;
     boolean isAnswered = true;
@@ -84,6 +93,7 @@ final class LinkTimer {
   private Context.@Nullable Timer timer;
   private final long startNs;
   private long round;
+  private long lastHeldUpRound = -1;
   private boolean hasFinding;
   private long tickedNs;
 
@@ -116,11 +126,23 @@ final class LinkTimer {
     return Optional.of(links.computeIfAbsent(node, _ -> new Link()));
   }
 
-  void answered(int node, long itsRound) {
+  Pong answer(Ping ping) {
+    return new Pong(ping.round(), wasHeldUpSince(round - 1));
+  }
+
+  private boolean wasHeldUpSince(long earlierRound) {
+    return timer != null
+        && (lastHeldUpRound >= earlierRound
+            || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS);
+  }
+
+  void answered(int node, Pong pong) {
     Link link = links.get(node);
     if (link != null) {
-      link.isAnswered |= itsRound == round;
-      link.lapsed |= itsRound == round ? 0 : 1;
+      boolean isLate = pong.round() != round;
+      link.isAnswered |= !isLate;
+      link.lapsed |= isLate ? 1 : 0;
+      link.faults |= isLate && !pong.wasHeldUp() && !wasHeldUpSince(pong.round()) ? 1 : 0;
     }
   }
 
@@ -141,10 +163,10 @@ final class LinkTimer {
         links.values().stream()
             .filter(link -> Long.bitCount(link.missed | link.lapsed) > 2)
             .toList();
-    long lapsed = poor.stream().mapToLong(link -> link.lapsed).reduce(0, (all, one) -> all | one);
+    long faults = poor.stream().mapToLong(link -> link.faults).reduce(0, (all, one) -> all | one);
     return poor.size() >= 2
         && 2 * poor.size() > links.size()
-        && Long.bitCount(lapsed) >= LAPSES_OF_A_SLOW_NODE
+        && Long.bitCount(faults) >= LAPSES_OF_A_SLOW_NODE
         && context.monotonicNs() - startNs > COLD_NS;
   }
 
@@ -164,11 +186,13 @@ final class LinkTimer {
     ClusterMap known = map.get();
     links.keySet().removeIf(node -> known == null || !known.isUp(node));
     long nowNs = context.monotonicNs();
-    boolean hasStalled = nowNs - tickedNs > 3 * ROUND_NS;
+    boolean hasStalled = nowNs - tickedNs > ROUNDS_OF_A_STALL * ROUND_NS;
+    lastHeldUpRound = nowNs - tickedNs > LONGEST_PROMPT_ROUND_NS ? round : lastHeldUpRound;
     tickedNs = nowNs;
     for (Link link : links.values()) {
       // A node that stood still was late to everyone, though its own pings may not show it.
       link.lapsed = (link.lapsed | (hasStalled ? 1 : 0)) << 1 & WINDOW;
+      link.faults = (link.faults | (hasStalled ? 1 : 0)) << 1 & WINDOW;
       link.missed = (link.missed << 1 | (link.isAnswered ? 0 : 1)) & WINDOW;
       link.rounds++;
       link.isAnswered = false;

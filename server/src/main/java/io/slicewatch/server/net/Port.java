@@ -77,6 +77,7 @@ public final class Port implements AutoCloseable {
   public void serve(Services takers) {
     handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
+    takers.listeners().standbyRoom = seats::standbyRoom;
     server.config().setAutoRead(true);
   }
 
@@ -101,6 +102,11 @@ public final class Port implements AutoCloseable {
   /** The connections that others have open to this node. */
   public int connections() {
     return seats.taken();
+  }
+
+  /** How many connections to lanes the node can hold. */
+  public int maxSources() {
+    return seats.maxSources();
   }
 
   public boolean turnsSourcesAway() {
@@ -132,7 +138,7 @@ public final class Port implements AutoCloseable {
       var _ = loop.register(channel);
       seats.take(channel);
       if (seats.needsStandbysClosed()) {
-        requireNonNull(services).listeners().makeRoom();
+        requireNonNull(services).listeners().makeRoom(seats::givesWay);
       }
     }
 
