@@ -2,7 +2,6 @@ package io.slicewatch.cli;
 
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +74,7 @@ final class RuleListCommands {
       description =
           "List who changed which rules and when, newest first: a team's changes, or else all.")
   static final class History extends Listing {
- private static final int MOST_FILES_NAMED = 3;
+    private static final int MOST_FILES_NAMED = 3;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many changes. Default: 100.")
     int limit = 100;
@@ -88,8 +87,13 @@ final class RuleListCommands {
     private static String toText(JsonNode answer) {
       TextTable table = new TextTable().add("CHANGE", "EFFECTIVE", "BY", "FILES", "RULES");
       for (JsonNode change : answer.path("changes")) {
-List<String> files = change.path("files").valueStream().map(Terminal::text).toList();
-table.add(Terminal.text(change.path("change")), Terminal.text(change.path("effective")), Terminal.text(change.path("by")), files.size() > MOST_FILES_NAMED ? files.size() + " files" : String.join(", ", files), Terminal.text(change.path("summary")));
+        List<String> files = change.path("files").valueStream().map(Terminal::text).toList();
+        table.add(
+            Terminal.text(change.path("change")),
+            Terminal.text(change.path("effective")),
+            Terminal.text(change.path("by")),
+            files.size() > MOST_FILES_NAMED ? files.size() + " files" : String.join(", ", files),
+            Terminal.text(change.path("summary")));
       }
       return table.render("");
     }
