@@ -256,7 +256,7 @@ final class Model {
         List.of(),
         Map.of(),
         0,
-        List.of(),
+        Map.of(),
         Map.of());
   }
 
