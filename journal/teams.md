@@ -37,6 +37,11 @@ One run of three secured nodes, with 200 teams of 15 rules each. The nodes and t
 One team had 30,000 instances and another 25,500, against quotas of 29,000. `status` warned of both. A node was then killed, and the one suspension came 100 s after the events.
 The 60 s start again when the leader changes or the counted use dips, as it does while a range has no report. That errs towards suspending nothing.
 
+## What failed
+
+A Python emitter without an agent was refused for its types, and ended. The next one on that host found its note, tried to report that gap, got a 403 for ever, and so never sent its own events.
+Such a note is now left for a process whose token allows its types. That was checked on real nodes for Python and Node, and has no test.
+
 ## Left
 
 - Teams do not hide anything from each other, and a source's name belongs to nobody.

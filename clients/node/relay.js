@@ -104,13 +104,16 @@ class Relay {
     return span([this.reading, this.reading], momentNs);
   }
 
-  /** Opens and closes a source of the other's name and types, which has only that gap. */
+  /**
+   * Opens and closes a source of the other's name and types, which has only that gap.
+   * Gives false if the token is limited to other types, so that another process must do it.
+   */
   async tellOf(loss) {
     const log = { ...this.log, name: loss.source, incarnation: loss.incarnation, types: loss.types };
     const fromNs = latest(0n, this.spanOf(loss.firstNs)[0]);
     const losses = [{ cause: 'DIED', fromNs, untilNs: this.spanOf(loss.lastNs)[1] + SECOND_NS }];
     const header = { log, from: 0, next: 0, errorNs: 0, promiseNs: 0, mostImpliedNs: 0, losses, closes: true };
-    await this.untilAnswered(() => this.caller.relay(encode(header, [])));
+    return (await this.untilAnswered(() => this.caller.relay(encode(header, [])), 403)) !== null;
   }
 
   /** Takes what has been emitted. Gives a time that all else is after, and the drops. */
@@ -167,7 +170,7 @@ class Relay {
     const next = this.position + records.length;
     for (let from = this.position; ; ) {
       const batch = encode({ log, from, next, errorNs, promiseNs, mostImpliedNs: 0, losses, closes }, records);
-      const receipt = await this.untilAnswered(() => this.caller.relay(batch), records.length > 0);
+      const receipt = await this.untilAnswered(() => this.caller.relay(batch), records.length > 0 ? 413 : null);
       if (receipt?.position === next) {
         this.position = next;
         return this.warnOf(receipt);
@@ -209,13 +212,14 @@ class Relay {
   }
 
   /** Gives null if the request can shrink, and is too large. */
-  async untilAnswered(call, canShrink = false) {
+  /** Gives null after a refusal with the status `final`. */
+  async untilAnswered(call, final = null) {
     for (;;) {
       try {
         return await call();
       } catch (failure) {
         this.report(`is waiting for the cluster: ${failure.message}`);
-        if (canShrink && failure.status === 413) {
+        if (failure.status === final) {
           return null;
         }
       }

@@ -97,8 +97,9 @@ class OthersNotes {
       const isDue = wait.waitedMs >= patienceMs || (namespace === this.namespace && hasEnded(pid));
       const note = isDue && this.read(file);
       if (note) {
-        await tell({ ...note, incarnation: incarnation ^ lastNs, firstNs, lastNs });
-        attempt(() => fs.unlinkSync(file));
+        if (await tell({ ...note, incarnation: incarnation ^ lastNs, firstNs, lastNs })) {
+          attempt(() => fs.unlinkSync(file));
+        }
       } else {
         awaited.push(firstNs);
       }

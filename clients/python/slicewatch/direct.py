@@ -213,14 +213,23 @@ class _Relay:
     def _settle_unheard(self, patience_s: float) -> list[int]:
         return self._spool.notes.settle(patience_s, self._tell_of) if self._spool.notes else []
 
-    def _tell_of(self, loss: unheard.Loss) -> None:
-        """Opens and closes a source of the other's name and types, which has only that gap."""
+    def _tell_of(self, loss: unheard.Loss) -> bool:
+        """Opens and closes a source of the other's name and types, which has only that gap.
+
+        Gives False if the token is limited to other types, so that another process must do it.
+        """
         from_ns = max(0, self._span(loss.first_ns)[0])
         until_ns = self._span(loss.last_ns)[1] + _SECOND_NS
         header = _header(loss.source, loss.incarnation, loss.types)
         header["losses"] = [{"cause": "DIED", "fromNs": from_ns, "untilNs": until_ns}]
         header["closes"] = True
-        self._until_answered(lambda: self._caller.relay(_encode(header, [])))
+        try:
+            self._until_answered(lambda: self._caller.relay(_encode(header, [])), 403)
+        except Unanswered as refusal:
+            if refusal.status != 403:
+                raise
+            return False
+        return True
 
     def _collect(self) -> tuple[int, list[tuple[int, int]]]:
         """Takes what has been emitted. Gives a time that all else is after, and the drops."""
@@ -282,7 +291,8 @@ class _Relay:
             }
             batch = _encode(header, records)
             try:
-                receipt = self._until_answered(lambda: self._caller.relay(batch), bool(records))
+                too_large = 413 if records else None
+                receipt = self._until_answered(lambda: self._caller.relay(batch), too_large)
             except Unanswered as refusal:
                 if refusal.status != 413 or not records:
                     raise
@@ -312,14 +322,15 @@ class _Relay:
             cluster.offset_ns = (reading.low_ns + reading.high_ns) // 2
         return reading
 
-    def _until_answered(self, call: Callable[[], _Answer], can_shrink: bool = False) -> _Answer:
+    def _until_answered(self, call: Callable[[], _Answer], final: int | None = None) -> _Answer:
+        """Calls until there is an answer, or a refusal with the status `final`."""
         failures = 0
         while True:
             try:
                 return call()
             except Unanswered as failure:
                 self.problem = f"is waiting for the cluster: {failure}"
-                if (can_shrink and failure.status == 413) or time.monotonic() > self._deadline_s:
+                if failure.status == final or time.monotonic() > self._deadline_s:
                     raise
             failures += 1
             if failures % len(self._spool.cluster.nodes) == 0:

@@ -80,7 +80,7 @@ class OthersNotes:
         # By incarnation: how long it has been waited for, and the moment up to which it is told of.
         self._waits: dict[int, tuple[float, int]] = {}
 
-    def settle(self, patience_s: float, tell: Callable[[Loss], None]) -> list[int]:
+    def settle(self, patience_s: float, tell: Callable[[Loss], bool]) -> list[int]:
         """Tells of writers that are dead or overdue. Gives the first moments of the others."""
         now_s = time.monotonic()
         passed_s, self._looked_s = min(now_s - self._looked_s, _LONGEST_LOOK_S), now_s
@@ -93,8 +93,9 @@ class OthersNotes:
             first_ns = max(first_ns, told_ns)
             is_due = waited_s >= patience_s or (namespace == self._namespace and _has_ended(pid))
             if is_due and (note := self._read(name)):
-                tell(Loss(note["source"], note["types"], incarnation ^ last_ns, first_ns, last_ns))
-                self._remove(name)
+                loss = Loss(note["source"], note["types"], incarnation ^ last_ns, first_ns, last_ns)
+                if tell(loss):
+                    self._remove(name)
                 waited_s, told_ns = 0, last_ns
             else:
                 awaited.append(first_ns)
