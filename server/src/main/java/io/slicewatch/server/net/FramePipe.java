@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 class FramePipe extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(FramePipe.class);
 
-  private static final ChannelOption<Integer> LEAST_READABLE = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+  private static final ChannelOption<Integer> LEAST_READABLE =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 
   /** TLS may hold this much of a frame back, as part of a record. */
   private static final int MOST_UNDECRYPTED_BYTES = 32 << 10;
@@ -40,7 +41,8 @@ class FramePipe extends ChannelInboundHandlerAdapter {
   /** Has the kernel wake this thread once for most of a large frame, and not for every packet. */
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    int bytes = Math.clamp((long) frames.missingBytes() - MOST_UNDECRYPTED_BYTES, 1, MOST_AWAITED_BYTES);
+    int bytes =
+        Math.clamp((long) frames.missingBytes() - MOST_UNDECRYPTED_BYTES, 1, MOST_AWAITED_BYTES);
     if (bytes != awaitedBytes && context.channel().isActive()) {
       awaitedBytes = bytes;
       context.channel().config().setOption(LEAST_READABLE, bytes);

@@ -31,15 +31,16 @@ public final class MachineUptime {
     try {
       String boot = knownBoot;
       if (boot == null) {
-        boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip() + namespaceShifts();
+        boot =
+            Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+                + namespaceShifts();
         knownBoot = boot;
       }
       // Callers compare the result with clocks that they read next, so a slow reading is repeated.
       for (int tries = 1; ; tries++) {
         long startNs = System.nanoTime();
         String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-        Uptime uptime =
-            new Uptime(boot, new BigDecimal(seconds).movePointRight(9).longValue());
+        Uptime uptime = new Uptime(boot, new BigDecimal(seconds).movePointRight(9).longValue());
         if (System.nanoTime() - startNs < PROMPT_NS || tries == MOST_TRIES) {
           return uptime;
         }

@@ -85,7 +85,8 @@ public final class NodeRuntime implements AutoCloseable {
       throw new IllegalStateException(address + " is running already");
     }
     if (!closed) {
-      ActorContext context = new ActorContext(this, address, workers.acquire(address, peers.firstDataLoop()), factory);
+      ActorContext context =
+          new ActorContext(this, address, workers.acquire(address, peers.firstDataLoop()), factory);
       actors.put(address, context);
       context.start();
     }

@@ -20,9 +20,10 @@ import java.util.Map;
  *
  * <ul>
  *   <li>The agent and the controller share the control loop, with the control links.
- *   <li>Services that only pass messages on share a loop with links, which saves a wake-up each time.
- *   <li>Any other service gets a socket loop of its own. So do logs, which share them past two for each
- *       core.
+ *   <li>Services that only pass messages on share a loop with links, which saves a wake-up each
+ *       time.
+ *   <li>Any other service gets a socket loop of its own. So do logs, which share them past two for
+ *       each core.
  *   <li>A shard gets a thread of its own at a low priority. The operating system shares the cores
  *       evenly between busy shards, and takes one back whenever a loop has work.
  * </ul>
@@ -83,7 +84,8 @@ final class Workers {
   }
 
   private static boolean onlyPassesOn(Address address) {
-    return address.equals(Dispatcher.address(address.node())) || address.equals(VerdictRelay.address(address.node()));
+    return address.equals(Dispatcher.address(address.node()))
+        || address.equals(VerdictRelay.address(address.node()));
   }
 
   private EventExecutor choose(Address address) {
