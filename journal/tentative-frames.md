@@ -25,13 +25,16 @@ each refusal. Neither is needed.
 **What had put this off** was that bounds in the spool are final, so a frame that is refused or lost would need a correction that outlives its process. Now the spool never has a bound that is not proved. A tentative
 record keeps its moment where its late bound and lift would be, and whoever sends it again, an adopter too, needs a reading first.
 
-**It costs precision.** The late bound has 1.5 ms of slack, and the early one up to 1.5 s of drift, so both are about 2 ms wider. So only sources of a crowded lane do it, and only for frames of up to 32 KiB of the
+**It costs precision.** The late bound has 1.5 ms of slack, and the early one up to 2.5 s of drift, so they are 2 and 3 ms wider. So only sources of a crowded lane do it, and only for frames of up to 32 KiB of the
 spool. The benchmark's 100 busy sources, with half of its events, still ask.
 
 ## Acknowledgements
 
-They had been once a second because that is how a source noticed a paused node. One with a [standby connection](standby-connections.md) is told, so it now asks every 1.5 s, to read the clock. Every 2 s would save
-37 ns more, for 0.6 ms more of the early bound.
+They had been once a second because that is how a source noticed a paused node. One with a [standby connection](standby-connections.md) is told, so it now asks every 2.5 s, to read the clock. I began with 1.5 s, since a promise
+may rest on a reading only that long. But writes that are rarer are also colder, 18 µs each, and were still 260 ns an event. A promise from an older reading now goes in a tentative frame, whose arrival shows a clock that has run ahead.
+Each further second would add 1.25 ms to the early bound, and the next would save 45 ns.
+
+This kernel's default congestion control is BBR. With Reno a write took 9.0 and 10.0 µs against 11.0 and 10.7, which is no reason to overrule an operator.
 
 An acknowledgement that waited for its commit was written when the socket had left the cache, hundreds in a row, just when the feed had work. The lane now answers at once with what is committed of the source's earlier frames.
 

@@ -87,9 +87,9 @@ class CadenceTest {
             .map(frame -> new DataFrame().read(frame, 0, frame.length))
             .toList();
     assertThat(data).hasSize(30).allMatch(DataFrame::isTentative);
-    assertThat(data).filteredOn(DataFrame::wantsAck).hasSize(10);
+    assertThat(data).filteredOn(DataFrame::wantsAck).hasSize(6);
     assertThat(frames).hasSizeLessThan(45);
-    assertThat(emitter.stats().accepted()).isGreaterThanOrEqualTo(225);
+    assertThat(emitter.stats().accepted()).isGreaterThanOrEqualTo(215);
 
     world.network().setFilter((_, _, message) -> message instanceof LogMessage.Synced);
     emit.accept(40);

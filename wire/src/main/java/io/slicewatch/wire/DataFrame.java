@@ -86,7 +86,7 @@ public final class DataFrame {
   }
 
   /**
-   * Makes the frame <em>tentative</em>: its records' bounds hold only if it reaches the lane
+   * Makes the frame <em>tentative</em>: its promise and bounds hold only if it reaches the lane
    * between two cluster times. Returns what to pass to {@link #finish} as the block's end.
    */
   public int expectArrival(int blockEnd, long earliestNs, long latestNs) {

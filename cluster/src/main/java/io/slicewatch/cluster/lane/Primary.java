@@ -396,6 +396,11 @@ final class Primary implements ClientListener {
     }
   }
 
+  /** Notes a reply that needed no commit, since a lane that has many is not quiet. */
+  void countReply() {
+    prompter.replyWaits(false);
+  }
+
   void afterCommit(Runnable reply) {
     afterCommit(reply, true);
   }

@@ -115,6 +115,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
     if (isAnswered) {
+      lane.countReply();
       sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
     }
     boolean waitsForCommit = frame.wantsAck() && !isAnswered;
@@ -140,7 +141,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private boolean passesOver(Source source, DataFrame frame, long nowNs) {
     if (frame.firstSequence() > source.nextSequence) {
       return equals(source.awaitedAgainOn);
-    } else if (frame.isTentative() && frame.firstSequence() + frame.count() > source.nextSequence) {
+    } else if (frame.isTentative() && frame.firstSequence() + frame.count() >= source.nextSequence) {
       ClockReading arrival = lane.reading(frame.stampNs(), nowNs - client.waitedNs());
       if (!frame.arrivedAsExpected(arrival)) {
         source.awaitedAgainOn = this;

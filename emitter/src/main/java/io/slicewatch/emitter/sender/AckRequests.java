@@ -11,7 +11,7 @@ final class AckRequests {
   private static final long INTERVAL_NS = 900_000_000;
 
   /** A source that would hear of a failover from the backup needs one only to read the clock. */
-  private static final long LONGEST_INTERVAL_NS = 1_750_000_000;
+  private static final long LONGEST_INTERVAL_NS = 2_750_000_000L;
 
   private final Sender sender;
   private final Outbox outbox;
@@ -41,9 +41,8 @@ final class AckRequests {
 
   /** The lane has passed over the frames from a sequence number on, and what they asked for. */
   void passedOver(long fromSequence) {
-    if (askingFrameEnd > fromSequence) {
+    if (askingFrameEnd >= fromSequence) {
       askedNs -= LONGEST_INTERVAL_NS;
-      askingFrameEnd = fromSequence;
       askedSequence = Math.min(askedSequence, fromSequence);
     }
   }
@@ -55,7 +54,7 @@ final class AckRequests {
 
   /** Returns what the frame that has just been filled asks for. */
   Asks next(boolean awaited, LaneConnection lane) {
-    boolean isRelaxed = lane.isCrowded() && lane.hasStandby() && !awaited;
+    boolean isRelaxed = lane.answersSeldom() && !awaited;
     long intervalNs =
         isRelaxed ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs()) : INTERVAL_NS;
     boolean urgent = awaited && outbox.nextSequence() > askedSequence;

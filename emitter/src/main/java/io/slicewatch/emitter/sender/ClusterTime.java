@@ -32,8 +32,11 @@ public final class ClusterTime {
   private static final long PATIENCE_NS = 500_000_000;
   private static final long PATIENCE_WITH_A_JUMP_NS = 5_000_000_000L;
 
-  /** A lane is read every 1.5 s or sooner. After longer, the clock may have jumped unnoticed. */
-  private static final long FRESH_NS = 1_600_000_000;
+  /** A lane is read about once a second. After longer, the clock may have jumped unnoticed. */
+  private static final long FRESH_NS = 1_500_000_000;
+
+  /** The lane would notice that in a tentative frame. Only the allowance for drift limits this. */
+  private static final long FRESH_IF_TENTATIVE_NS = 2_900_000_000L;
 
   private static final long LEAST_VISIBLE_STOP_NS = 500_000;
   private static final long STALE_NS = 10_000_000_000L;
@@ -127,8 +130,8 @@ public final class ClusterTime {
   }
 
   /** Returns whether a moment is so near to a reading that a promise may rest on it. */
-  boolean isFreshAt(long monotonicNs) {
-    return measured && !disputed && monotonicNs - history.lastAnsweredNs() <= FRESH_NS;
+  boolean isFreshAt(long monotonicNs, boolean isTentative) {
+    return measured && !disputed && monotonicNs - history.lastAnsweredNs() <= (isTentative ? FRESH_IF_TENTATIVE_NS : FRESH_NS);
   }
 
   /** Starts to measure anew, if the readings are so old that they would only widen bounds. */

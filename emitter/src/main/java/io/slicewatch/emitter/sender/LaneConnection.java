@@ -40,6 +40,7 @@ final class LaneConnection implements Platform.Listener {
   /** Another node may name a new primary a moment before that says so itself. */
   private static final long PROMOTION_IS_AWAITED_NS = 400_000_000;
 
+  private static final long MOST_UNASKED_NS = 1_500_000_000L;
   private static final long ASK_TIME_AFTER_NS = 2_000_000_000L;
   private static final long DETOUR_AFTER_NS = 3_000_000_000L;
   private static final long TRIAL_NS = 2_000_000_000L;
@@ -78,6 +79,10 @@ final class LaneConnection implements Platform.Listener {
   private long awaitingSinceNs;
   private long heardNs;
   private long acknowledgedNs;
+
+  /** What {@link #answersSeldom} said at the last acknowledgement. */
+  private boolean wasSeldom;
+
   private boolean hasAnswered;
   private boolean isWelcomed;
   private boolean isDetour;
@@ -140,8 +145,9 @@ final class LaneConnection implements Platform.Listener {
     return periodNs > Protocol.PERIOD_NS;
   }
 
-  boolean hasStandby() {
-    return !standby.parkedAt().isEmpty();
+  /** Returns whether its sources leave longer than usual between acknowledgements. */
+  boolean answersSeldom() {
+    return isCrowded() && !standby.parkedAt().isEmpty();
   }
 
   boolean isCongested() {
@@ -256,8 +262,15 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  /** Returns the time since an answer, as if the next had been asked for within a second. */
+  private long quietSinceNs(long answeredNs) {
+    long nowNs = platform.monotonicNs();
+    long unaskedNs = (awaitsReply ? awaitingSinceNs : nowNs) - answeredNs - LONGEST_PERIOD_NS;
+    return nowNs - answeredNs - (wasSeldom ? Math.max(0, Math.min(unaskedNs, MOST_UNASKED_NS)) : 0);
+  }
+
   private void doubtPrimary() {
-    if (platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS
+    if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS
         || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
@@ -347,7 +360,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean isUnheardFor(long durationNs) {
-    return (socket == null || awaitsReply) && platform.monotonicNs() - heardNs >= durationNs;
+    return (socket == null || awaitsReply) && quietSinceNs(heardNs) >= durationNs;
   }
 
   private void takeRoute(SideConnection answered, Reply reply) {
@@ -405,6 +418,7 @@ final class LaneConnection implements Platform.Listener {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
       acknowledgedNs = heardNs;
+      wasSeldom = answersSeldom();
       observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;

@@ -163,11 +163,12 @@ final class Outbox {
 
   /** Returns whether a frame that is sent now may go without a reading first. */
   boolean canBeTentative(long nowNs, long creditNs) {
-    return hasUnsent()
-        && !isResending()
-        && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES
+    return !isResending()
         && sealer.canSealTentatively(nowNs)
-        && creditNs >= time.fromMonotonic(nowNs);
+        && (!hasUnsent()
+            || isOutOfCredit(creditNs)
+            || (creditNs >= time.fromMonotonic(nowNs)
+                && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES));
   }
 
   /** Returns whether every record up to a moment has been sent. */
@@ -180,15 +181,15 @@ final class Outbox {
    * {@link DataFrame#finish} takes as its end.
    */
   int writeBlock(
-      DataFrame frame, byte[] target, int budgetBytes, long creditNs, boolean mayBeTentative) {
+      DataFrame frame, byte[] target, int budgetBytes, long creditNs, boolean isTentative) {
     block.reset();
     long sendingNs = frame.stampNs();
     int end = frame.blockOffset();
-    boolean isTentative = false;
+    long latestArrivalNs = Long.MAX_VALUE;
     while (end - frame.blockOffset() < budgetBytes && next.hasRecord()) {
       if (sealer.canSeal(next)) {
         seal(next);
-      } else if (mayBeTentative && sealer.sealTentatively(next, sendingNs)) {
+      } else if (isTentative && sealer.sealTentatively(next, sendingNs)) {
         sealer.passed(next);
       } else {
         break;
@@ -196,7 +197,7 @@ final class Outbox {
       if (!isCovered(creditNs)) {
         break;
       }
-      isTentative |= next.isTentative();
+      latestArrivalNs = next.isTentative() ? sealer.latestArrivalNs(sendingNs) : latestArrivalNs;
       long lateNs = next.isTentative() ? sealer.tentativeLateNs(next, sendingNs) : next.lateNs();
       block.bound(next.earlyNs(), lateNs);
       end = writeRecord(target, end, next.timeNs());
@@ -205,7 +206,7 @@ final class Outbox {
     sentSequence = Math.max(sentSequence, next.sequence());
     return isTentative
         ? frame.expectArrival(
-            end, sealer.earliestArrivalNs(sendingNs), sealer.latestArrivalNs(sendingNs))
+            end, sealer.earliestArrivalNs(sendingNs), latestArrivalNs)
         : end;
   }
 
@@ -297,6 +298,11 @@ final class Outbox {
    * Returns a time that every record from {@link #nextSequence} on truly happened after, or will.
    */
   long promiseNs() {
+    return promiseNs(false);
+  }
+
+  /** The same, for a frame that is tentative or is not. */
+  long promiseNs(boolean isTentative) {
     // These are read before the tail: whatever is claimed after that look comes after them.
     long monotonicNs = time.monotonicNs();
     long ownPromiseNs = clock.ownPromiseNs();
@@ -306,9 +312,9 @@ final class Outbox {
       if (sealer.canSeal(next)) {
         seal(next);
       }
-      earliestNs = sealer.earliestFrom(next);
+      earliestNs = sealer.earliestFrom(next, isTentative);
     } else if (ring != null && next.isAtTail()) {
-      earliestNs = sealer.earliestAfterAll(monotonicNs, ownPromiseNs, activity);
+      earliestNs = sealer.earliestAfterAll(monotonicNs, ownPromiseNs, activity, isTentative);
     } else {
       earliestNs = spool.earliestNs();
     }

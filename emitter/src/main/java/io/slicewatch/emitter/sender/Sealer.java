@@ -81,7 +81,7 @@ final class Sealer {
 
   /** Returns whether the last reading is good enough for a tentative frame at this moment. */
   boolean canSealTentatively(long sendingNs) {
-    return !adopted && !clock.isProvisional() && time.isFreshAt(sendingNs) && !history.hasSlewed();
+    return !adopted && !clock.isProvisional() && time.isFreshAt(sendingNs, true) && !history.hasSlewed();
   }
 
   /**
@@ -273,16 +273,16 @@ final class Sealer {
   void passed(RingReader.Cursor sealed) {
     lastSealedNs = Math.max(lastSealedNs, sealed.timeNs());
     spool.raiseFloor(sealed.timeNs());
-    spool.raiseEarliest(earliestFrom(sealed));
+    spool.raiseEarliest(earliestFrom(sealed, false));
   }
 
   /** Returns a time that neither this record nor any later one can truly be earlier than. */
-  long earliestFrom(RingReader.Cursor record) {
+  long earliestFrom(RingReader.Cursor record, boolean isTentative) {
     if (record.isSealed()) {
       long marginNs = needsReadings() ? PROMISE_MARGIN_NS + record.earlyNs() / 2 : 0;
       return record.beganNs() - record.earlyNs() - record.liftNs() - marginNs;
     } else if (record.kind() != Records.BLIND && hasMoment(record)) {
-      promiseFrom(monotonicNs(record), record.timeNs());
+      promiseFrom(monotonicNs(record), record.timeNs(), isTentative);
     }
     return spool.earliestNs();
   }
@@ -293,19 +293,19 @@ final class Sealer {
    * @param monotonicNs a moment from before the ring was seen to hold no more
    * @param ownPromiseNs the application's promise, and {@code activity} the ring's, at that moment
    */
-  long earliestAfterAll(long monotonicNs, long ownPromiseNs, long activity) {
+  long earliestAfterAll(long monotonicNs, long ownPromiseNs, long activity, boolean isTentative) {
     if (ownTimes) {
       long promisedNs = Math.min(ownPromiseNs, time.nowNs() + Protocol.MAX_AHEAD_NS / 2);
       return Math.max(promisedNs + 1 - Records.roundUp(spool.ownErrorNs()), spool.earliestNs());
     }
     clock.quietSince(lastSealedNs, activity);
     floorMonotonicNs = Math.max(floorMonotonicNs, monotonicNs);
-    promiseFrom(monotonicNs, time.fromMonotonic(monotonicNs));
+    promiseFrom(monotonicNs, time.fromMonotonic(monotonicNs), isTentative);
     return spool.earliestNs();
   }
 
-  private void promiseFrom(long monotonicNs, long stampNs) {
-    if (!adopted && time.isFreshAt(monotonicNs)) {
+  private void promiseFrom(long monotonicNs, long stampNs, boolean isTentative) {
+    if (!adopted && time.isFreshAt(monotonicNs, isTentative)) {
       long earliestNs = Math.min(stampNs, history.earliestAt(monotonicNs));
       spool.anchor(monotonicNs, earliestNs);
       long errorNs = Math.max(0, time.fromMonotonic(monotonicNs) - earliestNs);

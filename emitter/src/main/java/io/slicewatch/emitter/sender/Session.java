@@ -322,7 +322,7 @@ public final class Session extends Party {
       return false;
     }
     sendFrame(lane, true);
-    return outbox.hasSentUpTo(nowNs);
+    return outbox.hasSentUpTo(nowNs) || outbox.isOutOfCredit(lane.creditNs());
   }
 
   private boolean needsReading(LaneConnection lane, long nowNs) {
@@ -330,7 +330,7 @@ public final class Session extends Party {
     return outbox.needsReadings()
         && ((outbox.hasUnsent() && budgetBytes() > 0 && !outbox.isOutOfCredit(lane.creditNs()))
             ? isAwaited() || !time.history().confirms(nowNs - RECENT_READING_NS)
-            : ring != null && !time.isFreshAt(nowNs));
+            : ring != null && !time.isFreshAt(nowNs, false));
   }
 
   private void awaitReading(long monotonicNs) {
@@ -411,11 +411,11 @@ public final class Session extends Party {
     return waits ? 0 : (int) Math.min(Outbox.BLOCK_BYTES, roomBytes);
   }
 
-  private void sendFrame(LaneConnection lane, boolean mayBeTentative) {
+  private void sendFrame(LaneConnection lane, boolean isTentative) {
     byte[] bytes = sender.scratch();
     long first = outbox.nextSequence();
     DataFrame frame = sender.frame().begin(bytes, 0, sender.nowNs(), handle, first);
-    int blockEnd = outbox.writeBlock(frame, bytes, budgetBytes(), lane.creditNs(), mayBeTentative);
+    int blockEnd = outbox.writeBlock(frame, bytes, budgetBytes(), lane.creditNs(), isTentative);
     boolean outOfCredit = outbox.isOutOfCredit(lane.creditNs());
     if (outOfCredit) {
       outbox.heldBack();
@@ -423,7 +423,7 @@ public final class Session extends Party {
     problem = outOfCredit || isPaused() ? BACKPRESSURE : "";
     Asks asks = ackRequests.next(isAwaited() || isHalfUnacknowledged(), lane);
     int count = (int) (outbox.nextSequence() - first);
-    int end = frame.finish(blockEnd, count, outbox.promiseNs(), asks, outOfCredit);
+    int end = frame.finish(blockEnd, count, outbox.promiseNs(isTentative), asks, outOfCredit);
     lane.send(bytes, end, asks != Asks.NOTHING);
   }
 
@@ -459,8 +459,8 @@ public final class Session extends Party {
       onWelcome(welcome);
     } else if (reply instanceof Reply.Backpressure backpressure && state == State.OPEN) {
       onBackpressure(backpressure);
-    } else if (reply instanceof Reply.SendAgain again && state == State.OPEN) {
-      sendAgain(again.fromSequence());
+    } else if (reply instanceof Reply.SendAgain again && state == State.OPEN && connection != null) {
+      sendAgain(connection, again.fromSequence());
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
     } else if (reply instanceof Reply.Move move && state == State.GREETING) {
@@ -549,10 +549,10 @@ public final class Session extends Party {
     sender.schedule(delayNs, () -> send(false));
   }
 
-  private void sendAgain(long fromSequence) {
+  private void sendAgain(LaneConnection lane, long fromSequence) {
     outbox.rewind(fromSequence);
     ackRequests.passedOver(fromSequence);
-    send(false);
+    sendFrames(lane, true);
     if (outbox.isResending() && !outbox.hasSendable()) {
       awaitReading(sender.nowNs());
     }
