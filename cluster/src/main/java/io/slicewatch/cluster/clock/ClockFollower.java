@@ -63,10 +63,13 @@ public final class ClockFollower {
       } else if (lowNs <= ownHighNs && highNs >= ownLowNs) {
         lowNs = Math.max(lowNs, ownLowNs);
         highNs = Math.min(highNs, ownHighNs);
-      } else if (clock.isSet()
-          && lowNs - ownHighNs > Math.max(ClockElection.NEGLIGIBLE_NS, 2 * clock.wallGainNs())) {
-        pushedNs = lowNs - ownHighNs;
-        pushedAtNs = nowNs;
+      } else if (clock.isSet() && lowNs - ownHighNs > Math.max(0, 2 * clock.wallGainNs())) {
+        // Timers lose all that the clock moves by, which is more than the intervals are apart.
+        long movedNs = aimOf(lowNs, highNs, tripNs / 2) - clock.targetOffsetNs();
+        if (movedNs > ClockElection.NEGLIGIBLE_NS) {
+          pushedNs = movedNs;
+          pushedAtNs = nowNs;
+        }
       }
     }
     steer(lowNs, highNs, tripNs / 2);
@@ -79,15 +82,18 @@ public final class ClockFollower {
     return disputes;
   }
 
-  /** A loose reading moves the clock only as far as it proves it wrong. */
   private void steer(long lowNs, long highNs, long halfTripNs) {
-    long middleNs = lowNs + (highNs - lowNs) / 2;
     if (clock.isSet()) {
-      boolean tight = halfTripNs <= TIGHT_NS && highNs - lowNs <= 4 * TIGHT_NS;
-      clock.aimAt(tight ? middleNs : Math.clamp(clock.targetOffsetNs(), lowNs, highNs));
+      clock.aimAt(aimOf(lowNs, highNs, halfTripNs));
     } else if (halfTripNs <= TIGHT_NS * ++taken) {
       // On a slow network, a node that has no time yet asks ever less of a reading.
-      clock.aimAt(middleNs);
+      clock.aimAt(lowNs + (highNs - lowNs) / 2);
     }
+  }
+
+  /** A loose reading moves the clock only as far as it proves it wrong. */
+  private long aimOf(long lowNs, long highNs, long halfTripNs) {
+    boolean tight = halfTripNs <= TIGHT_NS && highNs - lowNs <= 4 * TIGHT_NS;
+    return tight ? lowNs + (highNs - lowNs) / 2 : Math.clamp(clock.targetOffsetNs(), lowNs, highNs);
   }
 }
