@@ -81,6 +81,9 @@ final class ExplainCommand implements Callable<Integer> {
       out.append(
           "- Its windows also keep a time, and any value, for each event that is in them.\n");
     }
+    rule.lookups()
+        .forEach(lookup ->
+            out.append("- It sees %s %s.\n".formatted(lookup.event(), RuleText.lookup(lookup))));
     sieve(version, families).forEach(line -> out.append("- ").append(line).append(".\n"));
     out.append("- Version ").append(version.version()).append(".\n");
     Warnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));

@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rows.RowEngine;
@@ -76,6 +77,9 @@ public interface Engine extends Instances, AutoCloseable {
    */
   void apply(GapNotice notice, BitSet rules);
 
+  /** Runs something in its place among a rule's input, once the timers before a time have fired. */
+  void runAt(int rule, long timeNs, Runnable action);
+
   /** Fires some rules' timers up to and including a time, which becomes their cut if later. */
   void advance(BitSet rules, long timeNs);
 
@@ -124,13 +128,16 @@ public interface Engine extends Instances, AutoCloseable {
   /** Returns the engine's sliding windows. */
   Windows windows();
 
+  /**
+   * Returns the engine's look-ups. Events whose times have an error must be shown to them before
+   * they are applied, as an inbox does. They show them to the {@link #races}.
+   */
+  Lookups lookups();
+
   /** Has it asked again for its {@linkplain GapHooks#interest interest} in a rule. */
   void askGaps(int rule);
 
-  /**
-   * Returns the engine's reasoning about races. Events whose times have an error must be shown to
-   * it before they are applied, as an inbox does.
-   */
+  /** Returns the engine's reasoning about races. */
   Races races();
 
   /**

@@ -197,6 +197,19 @@ public final class EventBlock {
     size += count;
   }
 
+  /** Appends an event of another block, as a type whose fields are elsewhere. */
+  public void addAs(
+      EventBlock from, int event, int type, byte[] fields, int offset, int traceOffset) {
+    int copy =
+        add(type, from.timesNs[event], from.sources[event], from.sequences[event], fields, offset);
+    flags[copy] = from.flags[event];
+    traceOffsets[copy] = traceOffset;
+    originalTimesNs[copy] = from.originalTimesNs[event];
+    setTiming(copy, from.earlyNs[event], from.lateNs[event], from.tagsNs[event]);
+    tagGivers[copy] = from.tagGivers[event];
+    hasOwnTag[copy] = from.hasOwnTag[event];
+  }
+
   /** Empties the block and lets go of the arrays. */
   public void clear() {
     if (size * RENEWAL_SHARE >= bytes.length) {

@@ -11,6 +11,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,10 @@ public interface GapHooks {
    */
   @Nullable KeptBindings kept(int rule);
 
-  /** A lost or late event touches the engine's range. Earlier timers have fired. */
+  /**
+   * A lost or late event touches the engine's range. Earlier timers have fired. Through an input,
+   * it is only reported.
+   */
   void lost(Route route, EventBlock block, int event);
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
@@ -132,6 +136,12 @@ public interface GapHooks {
 
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   void restore(byte[] saved);
+
+  /**
+   * Returns the gaps with unknown keys that a rule has had and that still count, and those that are
+   * placed after a time. The rule's first event must have come.
+   */
+  Stream<GapNotice.Stretch> gapsKnown(int rule, long afterNs);
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
   List<Gap> gapsThatCount(int rule);

@@ -22,6 +22,9 @@ public final class RandomCase {
    */
   public static final int WHOLE_LANGUAGE = 1_000_000_000;
 
+  /** Seeds from this on use look-ups too. */
+  public static final int LOOKUPS = 2_100_000_000;
+
   public final SplittableRandom random;
   public final long tickNs;
   public final RandomRules writer;
@@ -53,7 +56,9 @@ public final class RandomCase {
     random = new SplittableRandom(seed);
     tickNs = tick.applyAsLong(random);
     writer = new RandomRules(random, tickNs);
-    if (seed >= 2 * WHOLE_LANGUAGE) {
+    if (seed >= LOOKUPS) {
+      (random.nextBoolean() ? writer : writer.withWholeLanguage()).withLookups();
+    } else if (seed >= 2 * WHOLE_LANGUAGE) {
       writer.withManyWindows();
     } else if (seed >= WHOLE_LANGUAGE) {
       writer.withWholeLanguage();
@@ -78,6 +83,11 @@ public final class RandomCase {
             seeds(usually),
             seeds(usually / 2).map(seed -> seed % WHOLE_LANGUAGE + (1 + seed % 2) * WHOLE_LANGUAGE))
         .distinct();
+  }
+
+  /** As many seeds as {@link #seeds} gives, all with look-ups. */
+  public static IntStream seedsOfLookups(int usually) {
+    return seeds(usually).map(seed -> LOOKUPS + seed % 10_000_000);
   }
 
   /** The program, with its first rule replaced at a time by a text whose past is a gap. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Interpreter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ShardingPreservesMeaningTest {
   static IntStream seeds() {
-    return RandomCase.seedsOfWholeLanguage(150);
+    return IntStream.concat(RandomCase.seedsOfWholeLanguage(150), RandomCase.seedsOfLookups(75));
   }
 
   @ParameterizedTest
@@ -22,7 +23,12 @@ class ShardingPreservesMeaningTest {
     List<Verdict> whole = Fleet.plain(given.program).run(inputs, given.endNs);
     List<Verdict> cut = Fleet.restless(given.program, given.random).run(inputs, given.endNs);
 
-    assertThat(whole.stream().map(Fleet::finding).sorted().toList())
+    assertThat(
+            whole.stream()
+                .filter(verdict -> !verdict.reason().startsWith(Lookups.NO_MATCH))
+                .map(Fleet::finding)
+                .sorted()
+                .toList())
         .as(given.text)
         .isEqualTo(Interpreter.check(given.rules, given.trace, given.endNs));
     assertThat(Fleet.json(cut)).as(given.text).isEqualTo(Fleet.json(whole));

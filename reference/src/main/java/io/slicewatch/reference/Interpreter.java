@@ -67,7 +67,7 @@ public final class Interpreter {
    * @param untilNs deadlines up to and including this fire, as do those up to the last event
    */
   public static List<Finding> check(RuleSet rules, List<TraceEvent> emitted, long untilNs) {
-    List<TraceEvent> trace = TraceEvent.inTraceOrder(emitted);
+    List<TraceEvent> trace = LookupValues.addTo(TraceEvent.inTraceOrder(emitted), rules);
     List<Finding> findings = new ArrayList<>();
     for (Rule rule : rules.rules()) {
       Interpreter interpreter = new Interpreter(rule);
@@ -79,7 +79,7 @@ public final class Interpreter {
     return findings;
   }
 
-  private static boolean failsItsCondition(RuleSet rules, TraceEvent event) {
+  static boolean failsItsCondition(RuleSet rules, TraceEvent event) {
     EventDeclaration declared = rules.declarations().get(event.type());
     Expr condition = declared == null ? null : declared.condition();
     try {
@@ -113,7 +113,10 @@ public final class Interpreter {
     return List.of(Map.copyOf(instances), windows.state());
   }
 
-  /** Applies the next event of a trace that is in order and has its effective times. */
+  /**
+   * Applies the next event of a trace that is in order, with its effective times and its {@link
+   * LookupValues}.
+   */
   public void apply(TraceEvent event) {
     advance(event.timeNs() - 1);
     for (Trigger trigger : triggersOf(event)) {
@@ -126,6 +129,7 @@ public final class Interpreter {
     List<Trigger> found = new ArrayList<>(2);
     for (Trigger trigger : rule.triggers()) {
       if (trigger.event().equals(event.type())
+          && !LookupValues.hides(event, rule)
           && (slice == null || contains(slice, event.binding(trigger)))) {
         found.add(trigger);
       }

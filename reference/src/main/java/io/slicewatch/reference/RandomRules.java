@@ -6,11 +6,14 @@ import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -31,6 +34,11 @@ public final class RandomRules {
   private final Map<String, Map<String, FieldType>> events = new LinkedHashMap<>();
   private final Map<String, Map<String, FieldType>> optionalFields = new HashMap<>();
   private final Map<String, String> conditions = new HashMap<>();
+
+  /** By event, its look-ups as text, and the fields that they give it. */
+  private final Map<String, String> lookups = new HashMap<>();
+
+  private final Map<String, Set<String>> lookedUp = new HashMap<>();
   private boolean rounds;
   private boolean usesAll;
   private boolean favoursWindows;
@@ -86,6 +94,48 @@ public final class RandomRules {
     return withWholeLanguage();
   }
 
+  /** Has most events look up keys and values in earlier types, so that chains form too. */
+  public RandomRules withLookups() {
+    List<String> names = List.copyOf(events.keySet());
+    for (int event = 1; event < names.size(); event++) {
+      for (int i = random.nextInt(3); i > 0 || (lookups.isEmpty() && i == 0); i--) {
+        addLookup(names.get(event), pick(names.subList(0, event)));
+      }
+    }
+    return this;
+  }
+
+  private void addLookup(String event, String origin) {
+    Map<String, FieldType> own = Objects.requireNonNull(events.get(event));
+    Map<String, FieldType> theirs = Objects.requireNonNull(events.get(origin));
+    List<String> shared =
+        KEYS.stream().filter(own::containsKey).filter(theirs::containsKey).toList();
+    StringJoiner taken = new StringJoiner(", ");
+    for (String field : shared.isEmpty() ? Set.<String>of() : theirs.keySet()) {
+      FieldType type = VALUES.getOrDefault(field, FieldType.KEY);
+      String as =
+          !own.containsKey(field)
+              ? field
+              : type == FieldType.KEY ? "other" : type == FieldType.INT ? "m" : field;
+      if (!own.containsKey(as) && random.nextInt(4) > 0) {
+        taken.add(as.equals(field) ? field : field + " as " + as);
+        own.put(as, type);
+        lookedUp.computeIfAbsent(event, _ -> new HashSet<>()).add(as);
+        if (optionalFields.getOrDefault(origin, Map.of()).containsKey(field)) {
+          optionalFields.computeIfAbsent(event, _ -> new LinkedHashMap<>()).put(as, type);
+        }
+      }
+    }
+    if (taken.length() > 0) {
+      String by = random.nextInt(4) == 0 ? String.join(", ", shared) : pick(shared);
+      lookups.merge(
+          event,
+          " with %s from last %s by %s within %dms"
+              .formatted(taken, origin, by, tickMs * random.nextInt(2, 60)),
+          String::concat);
+    }
+  }
+
   /** Takes back the events' conditions, for a caller that must see every event. */
   public RandomRules withoutConditions() {
     conditions.clear();
@@ -123,9 +173,14 @@ public final class RandomRules {
     events.forEach((name, fields) -> {
       StringJoiner line = new StringJoiner(", ", "event " + name + "(", ")");
       Map<String, FieldType> optional = optionalFields.getOrDefault(name, Map.of());
-      fields.forEach((field, type) ->
+      Map<String, FieldType> own = new LinkedHashMap<>(fields);
+      own.keySet().removeAll(lookedUp.getOrDefault(name, Set.of()));
+      own.forEach((field, type) ->
           line.add(field + (optional.containsKey(field) ? ": optional " : ": ") + spell(type)));
-      text.append(line).append(conditions.getOrDefault(name, "")).append('\n');
+      text.append(line)
+          .append(conditions.getOrDefault(name, ""))
+          .append(lookups.getOrDefault(name, ""))
+          .append('\n');
     });
     return text.toString();
   }

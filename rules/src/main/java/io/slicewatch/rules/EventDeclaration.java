@@ -1,16 +1,18 @@
 package io.slicewatch.rules;
 
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event type as a rule file declares it. Only the schema and the condition have a bearing on a
- * rule's version.
+ * An event type as a rule file declares it. Only the schema, the condition and the look-ups have a
+ * bearing on a rule's version.
  *
  * @param spelling the event's name in JSON or a table: its {@code from}, or else its own name
  * @param fieldSpellings the same for each field, in order
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sums the names of the fields that add up an array's members. Their spellings have {@link
  *     #EACH}
  * @param condition its {@code if}
+ * @param lookups their fields are not in the schema, which is what sources send
  */
 public record EventDeclaration(
     EventSchema schema,
@@ -25,9 +28,45 @@ public record EventDeclaration(
     List<String> fieldSpellings,
     Set<String> newKeys,
     Set<String> sums,
-    @Nullable Expr condition) {
+    @Nullable Expr condition,
+    List<Lookup> lookups) {
+
   /** Stands for each member of an array, in the spelling of a sum. */
   public static final String EACH = "[]";
+
+  /** Makes one with no look-up. */
+  public EventDeclaration(
+      EventSchema schema,
+      String spelling,
+      List<String> fieldSpellings,
+      Set<String> newKeys,
+      Set<String> sums,
+      @Nullable Expr condition) {
+    this(schema, spelling, fieldSpellings, newKeys, sums, condition, List.of());
+  }
+
+  /** The same event with one more look-up. */
+  public EventDeclaration withLookup(Lookup more) {
+    List<Lookup> all = Stream.concat(lookups.stream(), Stream.of(more)).toList();
+    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, condition, all);
+  }
+
+  /** The event as rules see it, with the fields that it looks up after its own. */
+  public EventDeclaration joined() {
+    return followedBy(
+        lookups.stream().flatMap(lookup -> lookup.taken().stream()).map(Lookup.Taken::as).toList());
+  }
+
+  /** The same event with more fields, and no look-up. */
+  public EventDeclaration followedBy(List<EventSchema.Field> more) {
+    return new EventDeclaration(
+        new EventSchema(name(), Stream.concat(schema.fields().stream(), more.stream()).toList()),
+        spelling,
+        Stream.concat(fieldSpellings.stream(), more.stream().map(EventSchema.Field::name)).toList(),
+        newKeys,
+        sums,
+        condition);
+  }
 
   /** Whether JSON has a field as the members of an array, which are to be added up. */
   public boolean isSum(int field) {
@@ -35,11 +74,11 @@ public record EventDeclaration(
   }
 
   public EventDeclaration withCondition(@Nullable Expr other) {
-    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, other);
+    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, other, lookups);
   }
 
   public EventDeclaration withSpelling(String other) {
-    return new EventDeclaration(schema, other, fieldSpellings, newKeys, sums, condition);
+    return new EventDeclaration(schema, other, fieldSpellings, newKeys, sums, condition, lookups);
   }
 
   /** The same event with no condition, and only the fields that an expression reads. */
@@ -97,7 +136,11 @@ public record EventDeclaration(
           isSum(i) ? " from sum " + RuleText.quote(spelling(i)) : from(field.name(), spelling(i));
       text.add(field.name() + ": " + type + from);
     }
-    return text + (condition == null ? "" : " if " + RuleText.expr(condition));
+    return text
+        + (condition == null ? "" : " if " + RuleText.expr(condition))
+        + lookups.stream()
+            .map(lookup -> " " + RuleText.lookup(lookup))
+            .collect(Collectors.joining());
   }
 
   private static String from(String name, String spelling) {

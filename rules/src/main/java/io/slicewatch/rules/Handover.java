@@ -275,7 +275,7 @@ public final class Handover {
   }
 
   /** Whether any line of a trigger changes an instance. */
-  static boolean changes(Rule rule, Trigger trigger) {
+  public static boolean changes(Rule rule, Trigger trigger) {
     return rule.states().stream()
         .flatMap(state -> state.on().stream())
         .filter(line -> line.triggers().contains(trigger))
@@ -321,7 +321,9 @@ public final class Handover {
   /** Whether the new text starts an instance, or fails, on every event that takes an old line. */
   private boolean opens(Transition taken, Trigger trigger) {
     List<Transition> first = firstLines(next, taken, trigger);
+    // A new text has nothing to look up, and so may not see the event at all.
     return !first.isEmpty()
+        && (hasCaughtUp || next.lookedUpFields(trigger.event()).isEmpty())
         && keepsCopy(first.getLast())
         && first.stream().allMatch(line -> keepsCopy(line) || line.failure() != null);
   }

@@ -118,9 +118,10 @@ public final class Lingering {
    */
   static long memoryNs(Rule text) {
     if (text.isCountingForm()
+        && text.lookups().isEmpty()
         && text.states().getLast().deadline() instanceof Deadline.After window) {
       return window.durationNs();
-    } else if (!text.windows().isEmpty()) {
+    } else if (text.hasWindowsOrLookups()) {
       boolean keepsNothingElse =
           text.triggers().stream().noneMatch(trigger -> Handover.changes(text, trigger));
       return keepsNothingElse ? Durations.longestNs(text) : Long.MAX_VALUE;

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -87,6 +88,7 @@ public final class RuleKey {
             .forEach(part -> part.forEach(this::add));
       }
     }
+    rule.lookups().forEach(lookup -> add(rule, lookup));
     for (State state : rule.states()) {
       hash.putString("state").putString(state.name());
       switch (state.deadline()) {
@@ -97,6 +99,24 @@ public final class RuleKey {
       for (Transition line : state.transitions()) {
         add(rule, line);
       }
+    }
+  }
+
+  private void add(Rule rule, Lookup lookup) {
+    hash.putString("with")
+        .putString(lookup.event())
+        .putString(lookup.origin())
+        .putString(String.join(",", lookup.by()))
+        .putLong(lookup.durationNs());
+    for (Lookup.Taken taken : lookup.taken()) {
+      hash.putString(taken.from())
+          .putString(taken.as().name())
+          .putString(taken.as().type().name())
+          .putBoolean(rule.lookedUpFields(lookup.event()).contains(taken.as()));
+    }
+    Expr condition = rule.conditions().get(lookup.origin());
+    if (condition != null) {
+      condition.forEach(this::add);
     }
   }
 

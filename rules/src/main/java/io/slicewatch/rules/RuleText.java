@@ -3,6 +3,7 @@ package io.slicewatch.rules;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -148,6 +149,20 @@ public final class RuleText {
       unit++;
     }
     return durationNs / UNIT_NS[unit] + UNITS[unit];
+  }
+
+  /** A look-up, as it follows its event. */
+  public static String lookup(Lookup lookup) {
+    StringJoiner taken = new StringJoiner(", ");
+    for (Lookup.Taken each : lookup.taken()) {
+      if (!each.as().isPresence()) {
+        taken.add(
+            each.from() + (each.as().name().equals(each.from()) ? "" : " as " + each.as().name()));
+      }
+    }
+    return "with %s from last %s by %s within %s"
+        .formatted(
+            taken, lookup.origin(), String.join(", ", lookup.by()), duration(lookup.durationNs()));
   }
 
   /** The nanoseconds in a unit such as {@code ms}, or 0 if the language has no such unit. */

@@ -170,7 +170,12 @@ public final class Warnings {
   }
 
   private void checkRoutes() {
-    if (rule.parameters().isEmpty()) {
+    if (!rule.lookups().isEmpty()) {
+      warn(
+          rule.place(),
+          "it uses look-ups, so one thread of one shard takes all its events: to spread it, have the sources send those fields");
+      return;
+    } else if (rule.parameters().isEmpty()) {
       return;
     }
     Layout layout = new Layout(rule);

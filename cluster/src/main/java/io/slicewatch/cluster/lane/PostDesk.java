@@ -12,7 +12,6 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
@@ -388,7 +387,7 @@ public final class PostDesk implements Actor {
     }
     Set<String> types = new TreeSet<>();
     for (Rule rule : services.programs().latest(map).latest().rules()) {
-      List<String> used = rule.triggers().stream().map(Trigger::event).toList();
+      List<String> used = rule.eventNames();
       if (used.stream().anyMatch(fresh::contains)) {
         types.addAll(used);
       }

@@ -44,7 +44,7 @@ final class RuleFrontiers {
   /** A rule may not be waiting for a type whose route ends. */
   private static long reachedNs(Route route, LaneFrontier frontier) {
     return frontier.ofAll(
-        route.rule().routes().stream()
+        route.rule().arrivals().stream()
             .filter(each -> each.untilNs() == Long.MAX_VALUE)
             .map(each -> each.type().name())
             .toList());

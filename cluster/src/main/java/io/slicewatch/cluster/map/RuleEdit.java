@@ -33,12 +33,19 @@ public record RuleEdit(String text, List<String> removed) {
       if (changes.get(i).kind() != RuleChange.Kind.UNCHANGED
           || !rule.text().equals(textsBefore.get(rule.name()))) {
         rules.append(rule.text()).append('\n');
-        rule.triggers().forEach(trigger -> needed.add(trigger.event()));
+        rule.triggers().forEach(trigger -> need(trigger.event(), after, needed));
       }
     }
+    after
+        .declarations()
+        .forEach((name, event) -> {
+          if (!event.equals(before.declarations().get(name))) {
+            need(name, after, needed);
+          }
+        });
     StringBuilder text = new StringBuilder();
     for (EventDeclaration event : after.declarations().values()) {
-      if (needed.contains(event.name()) || !event.equals(before.declarations().get(event.name()))) {
+      if (needed.contains(event.name())) {
         text.append("event ").append(event).append('\n');
       }
     }
@@ -48,6 +55,13 @@ public record RuleEdit(String text, List<String> removed) {
             .map(RuleChange::rule)
             .toList();
     return new RuleEdit(text.append(rules).toString(), removed);
+  }
+
+  /** A declaration compiles only with those of the events that it looks up. */
+  private static void need(String event, RuleSet rules, Set<String> needed) {
+    if (needed.add(event)) {
+      rules.declaration(event).lookups().forEach(lookup -> need(lookup.origin(), rules, needed));
+    }
   }
 
   /** The text as rule files. */

@@ -306,7 +306,7 @@ final class Checker {
 
     @Override
     public Lookahead lookahead() {
-      return engine.races();
+      return engine.lookups();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +89,8 @@ public final class Doubts implements GapHooks {
       Tracker tracker = trackerForStretch(rule);
       Interest own =
           tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
-      return own.isIdle() && (isGapComing(rule) || engine.program().rule(rule).hasWindows())
+      return own.isIdle()
+              && (isGapComing(rule) || engine.program().rule(rule).hasWindowsOrLookups())
           ? FAILURES
           : own;
     }
@@ -181,12 +184,27 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
+    if (!route.isInput()) {
+      take(tracker, dropped, drop);
+    }
+    if (told.size() == REMEMBERED_REPORTS) {
+      told.clear();
+    }
+    Told report = new Told(rule.index(), drop.gapId());
+    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
+      told.add(report);
+      Stretch second = Drops.wholeSecond(drop, List.of());
+      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
+    }
+  }
+
+  private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
     tracker.cases.lull.refused(dropped);
-    boolean isWriter = tracker.cases.shape().isWriter(route.trigger());
+    boolean isWriter = tracker.cases.shape().isWriter(dropped.route().trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       // A source that was waited for had promised that nothing happened before its gap.
       boolean wasAwaited =
-          block.flags(event) == EventBlock.REFUSED_IN_TIME
+          dropped.block().flags(dropped.index()) == EventBlock.REFUSED_IN_TIME
               || tracker.cases.timeline.isInSilenceOfItsSource(drop);
       if (isWriter && !wasAwaited && tracker.isSurprisedBy(Drops.within(dropped, drop))) {
         herald.tell(dropped, drop, tracker.cases.timeline);
@@ -197,15 +215,6 @@ public final class Doubts implements GapHooks {
     }
     if (isWriter) {
       herald.dropped(dropped, drop);
-    }
-    if (told.size() == REMEMBERED_REPORTS) {
-      told.clear();
-    }
-    Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
-      told.add(report);
-      Stretch second = Drops.wholeSecond(drop, List.of());
-      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
   }
 
@@ -253,7 +262,9 @@ public final class Doubts implements GapHooks {
       herald.tell(rule, stretch, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
-        && (engine.range().contains(0) || gap.isLocal() || gap.reason() == Gap.Reason.FORGOTTEN)
+        && (engine.range().contains(rule.layout().basePosition())
+            || gap.isLocal()
+            || gap.reason() == Gap.Reason.FORGOTTEN)
         && !hasHandedOver(rule, news)) {
       tracker.judge.gap(stretch, stretch.atNs());
     }
@@ -336,7 +347,7 @@ public final class Doubts implements GapHooks {
       reach(engine.program().rule(rule), verdict.timeNs());
     }
     RuleVersion version = engine.program().rule(rule);
-    Tracker tracker = isNearGap || version.hasWindows() ? tracker(version) : find(rule);
+    Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
           binding,
@@ -522,6 +533,16 @@ public final class Doubts implements GapHooks {
   public boolean holdsNothing(int rule) {
     Tracker tracker = find(rule);
     return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
+  }
+
+  @Override
+  public Stream<Stretch> gapsKnown(int index, long afterNs) {
+    RuleVersion rule = engine.program().rule(index);
+    start(rule, rule.fromNs());
+    List<Stretch> ahead =
+        ledger.starting(rule, Math.max(afterNs, Times.plus(rule.fromNs(), -1)), Long.MAX_VALUE);
+    Tracker tracker = find(index);
+    return Stream.concat(tracker == null ? Stream.of() : gapsOf(tracker).stream(), ahead.stream());
   }
 
   @Override

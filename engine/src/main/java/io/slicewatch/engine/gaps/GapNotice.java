@@ -144,11 +144,12 @@ public sealed interface GapNotice {
 
     /** Tells which gaps and drops it covers, for a rule of these event types. */
     public Predicate<Stretch> covering(Collection<String> types) {
-      long throughNs =
-          types.stream()
-              .mapToLong(type -> lagging.getOrDefault(type, loggedNs))
-              .reduce(loggedNs, Math::min);
-      return gap -> gapId == Gap.ALL ? gap.knownNs() <= throughNs : gap.gapId() == gapId;
+      return gap -> gapId == Gap.ALL ? gap.knownNs() <= throughNs(types) : gap.gapId() == gapId;
+    }
+
+    /** How far the logs were complete for all of some event types. */
+    public long throughNs(Collection<String> types) {
+      return types.stream().map(t -> lagging.getOrDefault(t, loggedNs)).reduce(loggedNs, Math::min);
     }
   }
 }

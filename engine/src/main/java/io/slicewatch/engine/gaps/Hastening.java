@@ -61,7 +61,7 @@ final class Hastening {
       return shape.isFlat() ? Cause.ALL_TYPES : 0;
     }
     if (rule.variables().count() > 0
-        || rule.hasWindows()
+        || rule.hasWindowsOrLookups()
         || rule.stateCount() > MAX_STATES
         || IntStream.range(0, rule.stateCount())
             .anyMatch(state -> rule.timer(state).isComputed())) {

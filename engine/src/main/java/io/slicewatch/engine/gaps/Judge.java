@@ -6,6 +6,7 @@ import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
@@ -14,8 +15,6 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import io.slicewatch.engine.windows.WindowDoubt;
-import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
@@ -293,7 +292,7 @@ final class Judge implements Case.TimerListener {
     if (owned
         && decision == null
         && sparing == null
-        && !rule().hasWindows()
+        && !rule().hasWindowsOrLookups()
         && !cases.abandoned.has(binding)) {
       sink.accept(violation);
     } else if (owned) {
@@ -379,14 +378,12 @@ final class Judge implements Case.TimerListener {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     String unsettled = null;
-    if (rule().hasWindows()) {
+    if (rule().hasWindowsOrLookups()) {
       long latestNs = edges.failedByNs(binding, step);
-      WindowStep own =
-          step instanceof Occasion.Event event
-              ? event.block().windowStep(event.index(), event.route())
-              : null;
-      WindowDoubt doubt =
-          rows.windows().doubt(rule().index(), binding, own, step.timeNs(), latestNs);
+      IndirectDoubt doubt =
+          step instanceof Occasion.Event on
+              ? IndirectDoubt.of(rows, binding, on.route(), on.block(), on.index(), latestNs)
+              : IndirectDoubt.of(rows, binding, rule(), step.timeNs(), latestNs);
       // Only a gap that unsettles the order has the sign bit.
       Cause missed =
           new Cause(

@@ -191,9 +191,9 @@ public final class RuleShape {
     return bitByTrigger[trigger];
   }
 
-  /** Returns the bits of those of these event types that can change an instance. */
+  /** Returns the bits of those of these event types that can change an instance or a match. */
   long writerBits(Collection<String> types) {
-    long bits = 0;
+    long bits = version.written().originBits(types);
     for (int trigger : writers) {
       bits |= types.contains(version.rule().triggers().get(trigger).event()) ? typeBit(trigger) : 0;
     }
@@ -206,7 +206,7 @@ public final class RuleShape {
   }
 
   /** Whether accepted events may have happened at any moment of a gap, in any order. */
-  static boolean unsettlesOrder(Gap gap) {
+  public static boolean unsettlesOrder(Gap gap) {
     return gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK || gap.isLocal();
   }
 
@@ -227,7 +227,7 @@ public final class RuleShape {
    */
   boolean countsFailures(int trigger) {
     return version.variables().count() == 0
-        && !version.hasWindows()
+        && !version.hasWindowsOrLookups()
         && (trigger == Step.TIMER || isWriter(trigger));
   }
 

@@ -23,7 +23,7 @@ final class Unmoved {
     RuleShape shape = cases.shape();
     boolean isDelayed = gaps.stream().anyMatch(gap -> mayHaveMoved(gap, step, Gap.Reason.DELAYED));
     if (gaps.stream().noneMatch(gap -> RuleShape.unsettlesOrder(gap.gap()))
-        || shape.version.hasWindows()
+        || shape.version.hasWindowsOrLookups()
         || (isDelayed && shape.readsTime)
         || gaps.stream()
             .anyMatch(gap -> mayMoveAll(gap.gap()) || mayHaveMoved(gap, step, Gap.Reason.CLOCK))) {

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -71,12 +71,7 @@ public final class Withdrawer {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
           && (isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))
-              || (rule.hasWindows()
-                  && new WindowPlan(rule)
-                      .couldSpare(
-                          news.stretch().gap().types(),
-                          news.stretch().untilNs(),
-                          verdict.timeNs())))) {
+              || IndirectDoubt.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
         String why = Explanations.withdrawal(news.stretch());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
         String still = "withdrawn, but the rule may have been broken all the same: " + why;

@@ -203,7 +203,7 @@ final class Passes {
   private BitSet typesOf(BitSet rules) {
     BitSet types = new BitSet();
     rules.stream()
-        .forEach(rule -> program.rule(rule).routes().forEach(r -> types.set(r.type().index())));
+        .forEach(rule -> program.rule(rule).arrivals().forEach(r -> types.set(r.type().index())));
     return types;
   }
 

@@ -33,7 +33,7 @@ public interface TraceSink {
 
       @Override
       public Lookahead lookahead() {
-        return engine.races();
+        return engine.lookups();
       }
 
       @Override

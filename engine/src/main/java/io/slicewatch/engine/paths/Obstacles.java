@@ -33,6 +33,8 @@ public final class Obstacles {
       return "it has no keys";
     } else if (!rule.windows().isEmpty()) {
       return "it has a window";
+    } else if (!rule.lookups().isEmpty()) {
+      return "it uses look-ups";
     } else if (levels.length > 1) {
       return "it also keeps instances for "
           + (levels[0] == 0

@@ -130,7 +130,7 @@ final class KeyLinks {
     Map<List<Integer>, KeySet> byFields = new LinkedHashMap<>();
     boolean[] hashed = new boolean[type.fieldTypes().length];
     int end = 0;
-    for (Route route : type.routes()) {
+    for (Route route : type.stepRoutes()) {
       int lead = route.leadingFields().length == 0 ? -1 : route.leadingFields()[0];
       for (int mask : sharedMasks(route)) {
         int[] fields =

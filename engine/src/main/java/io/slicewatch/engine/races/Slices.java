@@ -92,7 +92,7 @@ final class Slices {
     EventBlock block = chains.block();
     for (int event = 0; !rules.isEmpty() && event < block.size(); event++) {
       long timeNs = block.timeNs(event);
-      for (Route route : program.type(block.type(event)).routes()) {
+      for (Route route : program.type(block.type(event)).stepRoutes()) {
         if (stretch.holds(timeNs) && rules.get(route.rule().index()) && route.appliesAt(timeNs)) {
           taker.accept(route, event);
         }

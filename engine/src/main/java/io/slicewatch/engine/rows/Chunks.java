@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
  * RACES  = a piece of what races keep by binding
  * RINGS  = a piece of the rows in the rings, as in RingSnapshot
  * WINDOWS = a piece of what windows hold
+ * LOOKUPS = a piece of what look-ups hold
  * END    = how many rows the ROWS had
  * </pre>
  */
@@ -29,6 +30,7 @@ final class Chunks {
   static final int RACES = 5;
   static final int WINDOWS = 7;
   static final int RINGS = 6;
+  static final int LOOKUPS = 8;
 
   static final int VERSION = 6;
 

@@ -21,6 +21,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
@@ -61,6 +62,7 @@ public final class RowEngine implements Engine {
   private final VerdictQueue verdicts;
   private final Races races;
   private final Windows windows = new Windows(this);
+  private final Lookups lookups;
   private final Watchers watchers;
   private final Timers timers;
   private final EventLoop loop;
@@ -84,8 +86,10 @@ public final class RowEngine implements Engine {
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
     this.races = new Races(this, caveats);
+    this.lookups = new Lookups(this, earlyStops);
     this.watchers = new Watchers(new Doubts(this, range, races));
-    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + windows.bytes();
+    store.doubtBytes =
+        () -> watchers.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
     Stepper stepper =
         new Stepper(
             store,
@@ -118,6 +122,7 @@ public final class RowEngine implements Engine {
       if (!interruptions.isEmpty()) {
         interruptions.rules().stream().filter(rules::get).forEach(rule -> postpone(block, rule));
       }
+      lookups.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -168,20 +173,27 @@ public final class RowEngine implements Engine {
   public void apply(GapNotice notice, BitSet rules) {
     requireOpen();
     watchers.hooks.foresee(notice);
+    lookups.foresee();
     watchers.reset(runs.length);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
-      if (interruptions.has(rule) || !notify(rule, notice)) {
-        interruptions.postpone(rule, () -> notify(index, notice));
-      }
+      runAt(rule, notice.atNs(), () -> lookups.notice(index, notice));
     }
   }
 
-  private boolean notify(int rule, GapNotice notice) {
-    if (notice.atNs() > BEGINNING && !fireTimers(rule, notice.atNs() - 1)) {
+  @Override
+  public void runAt(int rule, long timeNs, Runnable action) {
+    if (interruptions.has(rule) || !tryAt(rule, timeNs, action)) {
+      interruptions.postpone(rule, () -> tryAt(rule, timeNs, action));
+    }
+  }
+
+  private boolean tryAt(int rule, long timeNs, Runnable action) {
+    if (timeNs > BEGINNING && !fireTimers(rule, timeNs - 1)) {
       return false;
     }
-    watchers.tell(rule, hooks -> hooks.notice(rule, notice));
+    action.run();
+    watchers.ask(rule);
     return true;
   }
 
@@ -223,6 +235,7 @@ public final class RowEngine implements Engine {
     if (!watchers.interest(rule).isIdle()) {
       watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
+    lookups.advance(rule, timeNs);
     caveats.beforeAdvance(program.rule(rule), timeNs);
     earlyStops.beforeAdvance(program.rule(rule), timeNs);
     if (!verdicts.flush(program.rule(rule).name())) {
@@ -277,6 +290,7 @@ public final class RowEngine implements Engine {
     }
     setCut(rule, ABANDONED);
     windows.advanced(rule, ABANDONED);
+    lookups.advance(rule, ABANDONED);
     races.forget(rule);
     watchers.hooks.abandoned(rule, checkedNs);
     spiller.relieveInPause(BEGINNING);
@@ -393,7 +407,9 @@ public final class RowEngine implements Engine {
   public long digest(int rule) {
     RuleRun run = runs[rule];
     long inRings = store.rings == null ? 0 : store.rings.reader().digest(rule);
-    return (run == null ? 0 : run.digest()) + inRings + watchers.hooks.digest(rule);
+    // Only a rule's own engine makes gaps of late events. Others may have inherited some.
+    long ofGaps = lookups.isElsewhere(rule) ? 0 : watchers.hooks.digest(rule);
+    return (run == null ? 0 : run.digest()) + inRings + ofGaps;
   }
 
   @Override
@@ -495,6 +511,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public Lookups lookups() {
+    return lookups;
+  }
+
+  @Override
   public GapHooks gaps() {
     return watchers.hooks;
   }
@@ -526,6 +547,7 @@ public final class RowEngine implements Engine {
       spiller.leave();
       races.close();
       windows.close();
+      lookups.close();
       watchers.hooks.close();
       store.close();
     }

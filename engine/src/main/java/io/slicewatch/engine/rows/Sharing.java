@@ -53,7 +53,7 @@ final class Sharing {
   /** Returns the pairs that an event type opens, by the guest's route. */
   static Map<Route, Pair> pairs(EventType type) {
     List<Opening> openings = new ArrayList<>();
-    for (Route route : type.routes()) {
+    for (Route route : type.stepRoutes()) {
       Opening opening = isCurrent(route) ? opening(route) : null;
       if (opening != null) {
         openings.add(opening);
@@ -92,7 +92,7 @@ final class Sharing {
 
   private static boolean hasPlainRows(RuleVersion rule) {
     return rule.routes().stream()
-            .allMatch(route -> route.mask() == rule.fullMask() && !route.hasWindows())
+            .allMatch(route -> route.mask() == rule.fullMask() && !rule.hasWindowsOrLookups())
         && new RowLayout(rule, rule.fullMask(), 0).isPlain();
   }
 }

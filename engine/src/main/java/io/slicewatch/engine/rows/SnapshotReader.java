@@ -83,6 +83,9 @@ final class SnapshotReader implements Restore {
     } else if (kind == Chunks.WINDOWS) {
       engine.windows().restoreEntries(in.readBytes());
       spiller.relieveAfterEntries();
+    } else if (kind == Chunks.LOOKUPS) {
+      engine.lookups().restoreEntries(in.readBytes());
+      spiller.relieveAfterEntries();
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);

@@ -65,6 +65,7 @@ final class SnapshotWriter implements Snapshot {
   private final SavedEntries doubts;
   private final SavedEntries races;
   private final SavedEntries windows;
+  private final SavedEntries lookups;
   private final @Nullable RingSnapshot rings;
 
   private int gapsWritten;
@@ -81,6 +82,7 @@ final class SnapshotWriter implements Snapshot {
     this.doubts = engine.gaps().snapshotEntries(range);
     this.gaps = engine.saveDoubts();
     this.races = engine.races().snapshotEntries(range);
+    this.lookups = engine.lookups().snapshotEntries(range);
     this.windows = engine.windows().snapshotEntries(range);
     this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
@@ -122,6 +124,9 @@ final class SnapshotWriter implements Snapshot {
     } else if (chunks > 0 && (piece = windows.next()) != null) {
       Chunks.start(out, Chunks.WINDOWS, chunks);
       out.writeBytes(piece);
+    } else if (chunks > 0 && (piece = lookups.next()) != null) {
+      Chunks.start(out, Chunks.LOOKUPS, chunks);
+      out.writeBytes(piece);
     } else if (chunks > 0 && gapsWritten < gaps.length) {
       int length = Math.min(CHUNK_BYTES, gaps.length - gapsWritten);
       Chunks.start(out, Chunks.GAPS, chunks);
@@ -153,6 +158,7 @@ final class SnapshotWriter implements Snapshot {
       doubts.close();
       races.close();
       windows.close();
+      lookups.close();
       if (rings != null) {
         rings.close();
       }
@@ -178,7 +184,7 @@ final class SnapshotWriter implements Snapshot {
 
   /** The parameter that gives the top bits of a position. */
   private static int leader(Table table) {
-    return table.mask == 0 ? -1 : table.run.rule.layout().order()[0];
+    return table.mask == 0 || table.run.rule.hasLookups() ? -1 : table.run.rule.layout().order()[0];
   }
 
   /** Writes some pages of one table, and returns how many. */

@@ -87,14 +87,14 @@ final class TypePlan {
     this.type = type;
     this.pairs = Sharing.pairs(type);
     this.cells = DecodedEvents.FIELDS + type.usedCells();
-    for (Route route : type.routes()) {
+    for (Route route : type.stepRoutes()) {
       for (Route inner : route.rule().routes()) {
         if ((inner.mask() & ~route.mask()) == 0) {
           bindingCell(route, inner.mask());
         }
       }
     }
-    Gate[] gates = Arrays.stream(type.routes()).map(Gate::new).toArray(Gate[]::new);
+    Gate[] gates = Arrays.stream(type.stepRoutes()).map(Gate::new).toArray(Gate[]::new);
     // One rule's routes must stay in their order.
     if (Arrays.stream(gates).mapToInt(gate -> gate.rule).distinct().count() == gates.length) {
       Arrays.sort(gates, Comparator.comparingInt(gate -> gate.leadingCell));

@@ -103,7 +103,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
           if (frontierNs >= gaveUpNs
               && frontierNs < route.untilNs()
               && (engine.cutNs(rule) == frontierNs || engine.races().awaits(rule, frontierNs))
-              && !route.rule().hasWindows()
+              && !route.rule().hasWindowsOrLookups()
               && !engine.isInterrupted(rule)) {
             rules.set(rule);
           }

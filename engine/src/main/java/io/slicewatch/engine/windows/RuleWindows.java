@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SpillingMap;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One rule version's windows, for all the bindings of one engine. */
 final class RuleWindows {
+  private static final String UNSETTLED =
+      "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
+
   final SpillingMap map;
 
   private final Engine engine;
@@ -189,7 +193,7 @@ final class RuleWindows {
   }
 
   /** See {@link Windows#doubt}. */
-  WindowDoubt doubt(Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
+  IndirectDoubt doubt(Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
     WindowPlan now = plan(timeNs);
     BindingWindows owner =
         step != null
@@ -209,8 +213,8 @@ final class RuleWindows {
             ? Times.plus(now.longestNs, Times.plus(now.quietLifeNs, WindowPlan.SLACK_NS))
             : now.longestNs;
     long fromNs = isInRun ? owner.runFromNs : step != null ? step.earliestNs : timeNs;
-    return new WindowDoubt(
-        isSettled ? null : WindowDoubt.UNSETTLED,
+    return new IndirectDoubt(
+        isSettled ? null : UNSETTLED,
         needsEveryEvent ? now.eventsFed() : List.of(),
         Math.max(0, Times.plus(fromNs, -reachNs)));
   }

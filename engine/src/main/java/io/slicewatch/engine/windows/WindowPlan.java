@@ -209,6 +209,13 @@ public final class WindowPlan {
     return compiled;
   }
 
+  /** For how long an event can bear on a binding that has no other, or {@link Timer#NEVER}. */
+  public long effectNs() {
+    return !keepsInstances && windows.isEmpty()
+        ? 0
+        : Times.plus(Times.plus(keepsInstances ? quietLifeNs : 0, longestNs), SLACK_NS);
+  }
+
   /** The events that enter some window. */
   List<String> eventsFed() {
     return rule.triggers().stream().filter(rule::feedsWindow).map(Trigger::event).toList();

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
@@ -87,7 +88,7 @@ public final class Windows {
    * @param step null for a deadline, or for an event that binds only some parameters
    * @param latestNs the last moment at which that may truly have come
    */
-  public WindowDoubt doubt(
+  public IndirectDoubt doubt(
       int rule, Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
     return of(rule).doubt(binding, step, timeNs, latestNs);
   }

@@ -12,8 +12,10 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.RandomGaps.Fate;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -53,6 +55,14 @@ class GapsPropertyTest {
   static IntStream seeds() {
     return IntStream.concat(
         RandomCase.seeds(100), IntStream.concat(IntStream.of(ONCE_FAILED), IntStream.of(TELLING)));
+  }
+
+  static IntStream seedsOfLookups() {
+    return RandomCase.seedsOfLookups(60);
+  }
+
+  private static RandomCase withLookups(int seed) {
+    return new RandomCase(RandomCase.LOOKUPS + seed % 10_000_000, RULES, EVENTS);
   }
 
   static IntStream seedsOfWholeLanguage() {
@@ -109,7 +119,7 @@ class GapsPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seedsOfWholeLanguage")
+  @MethodSource({"seedsOfWholeLanguage", "seedsOfLookups"})
   void aViolationHoldsWhateverTheGapsHeld(int seed) {
     RandomCase given = new RandomCase(seed, RULES, EVENTS);
     RandomGaps gaps = someGaps(given);
@@ -252,13 +262,15 @@ class GapsPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyViolationThatLateNewsMakesFalseIsWithdrawn(int seed) {
-    for (int variant = 0; variant < 4; variant++) {
+    for (int variant = 0; variant < 5; variant++) {
       RandomCase given =
-          variant < 2
-              ? new RandomCase(4 * seed + variant, RULES, EVENTS)
-              : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
+          variant == 4
+              ? withLookups(seed)
+              : variant < 2
+                  ? new RandomCase(4 * seed + variant, RULES, EVENTS)
+                  : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
       RandomGaps gaps = new RandomGaps(given);
-      gaps.add(variant % 2 == 0 ? Fate.LATE_EVENTS : Fate.LATE_NEWS);
+      gaps.add((variant == 4 ? seed : variant) % 2 == 0 ? Fate.LATE_EVENTS : Fate.LATE_NEWS);
       Fleet fleet = Fleet.restless(given.program, given.random);
 
       List<Verdict> standing = fleet.standing(fleet.run(gaps.inputs(), given.endNs));
@@ -314,11 +326,13 @@ class GapsPropertyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void twinsHaveOneDigestOfTheirDoubtWhateverTheirPasts(int seed) {
-    for (int variant = 0; variant < 4; variant++) {
+    for (int variant = 0; variant < 5; variant++) {
       RandomCase given =
-          variant == 0
-              ? new RandomCase(4 * seed, RULES, EVENTS)
-              : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
+          variant == 4
+              ? withLookups(seed)
+              : variant == 0
+                  ? new RandomCase(4 * seed, RULES, EVENTS)
+                  : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
       long cutNs = given.someTimeNs() + given.random.nextInt(20) * given.tickNs;
       List<Input> inputs =
           someGaps(given).inputs().stream().filter(input -> input.placeNs() <= cutNs).toList();
@@ -400,7 +414,7 @@ class GapsPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource({"seeds", "seedsOfLookups"})
   void gapsThatDidNotMatterLeaveTheExactViolations(int seed) {
     RandomCase given = new RandomCase(seed, RULES, EVENTS);
     RandomGaps gaps = new RandomGaps(given);
@@ -426,7 +440,7 @@ class GapsPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seedsOfWholeLanguage")
+  @MethodSource({"seedsOfWholeLanguage", "seedsOfLookups"})
   void aChangedRuleBlamesNoOneForThePastAndItsOldTextFinishes(int seed) {
     RandomCase given = new RandomCase(seed, 1, EVENTS);
     RuleSet edited = RuleSet.compile(given.writer.declarations() + given.writer.rule("r0"));
@@ -446,14 +460,17 @@ class GapsPropertyTest {
     } else {
       old.adjustFrom(changeNs, edited.rules().getFirst());
     }
-    given.trace.forEach(old::apply);
+    LookupValues.addTo(given.trace, given.rules).forEach(old::apply);
     old.advance(given.endNs);
     List<Finding> expected = new ArrayList<>(old.findings());
     for (Finding suspect : old.suspects()) {
       expected.remove(suspect);
       expected.add(new Finding(false, suspect.rule(), suspect.binding(), suspect.timeNs(), ""));
     }
-    assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
+    assertThat(
+            findings(
+                verdicts,
+                v -> v.rule().version() == oldVersion && !v.reason().startsWith(Lookups.NO_MATCH)))
         .as(given.text)
         .isEqualTo(expected.stream().sorted().toList());
     assertThat(verdicts)
@@ -545,7 +562,7 @@ class GapsPropertyTest {
     List<Finding> all = new ArrayList<>();
     for (Rule rule : rules.rules()) {
       Interpreter interpreter = new Interpreter(rule);
-      ordered.forEach(interpreter::apply);
+      LookupValues.addTo(ordered, rules).forEach(interpreter::apply);
       interpreter.advance(untilNs);
       all.addAll(interpreter.findings());
     }

@@ -40,6 +40,11 @@ final class EveryTruthPropertyTest {
         .mapToObj(RacedTrace::new);
   }
 
+  static Stream<RacedTrace> tracesWithLookups() {
+    return RandomCase.seedsOfLookups(100)
+        .mapToObj(seed -> new RacedTrace(seed, 50, start -> start.writer.file(2)));
+  }
+
   private static Finding finding(Verdict verdict) {
     return new Finding(
         true, verdict.rule().name(), verdict.binding(), verdict.timeNs(), verdict.message());
@@ -68,6 +73,10 @@ final class EveryTruthPropertyTest {
 
   private static <T> List<T> eventsOf(
       RacedTrace trace, Slice slice, List<T> all, Function<T, TraceEvent> event) {
+    if (ruleOf(trace, slice).hasLookups()) {
+      // Which slice an event is in depends on the order.
+      return all;
+    }
     Interpreter reader = Interpreter.ofSlice(ruleOf(trace, slice).rule(), slice.binding);
     return all.stream().filter(each -> !reader.triggersOf(event.apply(each)).isEmpty()).toList();
   }
@@ -119,7 +128,7 @@ final class EveryTruthPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("traces")
+  @MethodSource({"traces", "tracesWithLookups"})
   void everyViolationHappenedWhateverTheTrueTimesAndNoFailureGoesUnreported(RacedTrace trace) {
     List<Verdict> verdicts = trace.verdicts(trace.shards(1000).whole());
     List<TraceEvent> asStamped = trace.stamped.stream().map(Stamped::event).toList();
@@ -210,7 +219,7 @@ final class EveryTruthPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("traces")
+  @MethodSource({"traces", "tracesWithLookups"})
   void verdictsDoNotDependOnBatchesRestartsOrSplits(RacedTrace trace) {
     int entryEvents = trace.given.random.nextInt(1, 6);
     List<Verdict> whole = trace.verdicts(trace.shards(1000).whole());
@@ -227,7 +236,7 @@ final class EveryTruthPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource("traces")
+  @MethodSource({"traces", "tracesWithLookups"})
   void norOnTurnsOrMemory(RacedTrace trace) {
     RacingShards cramped =
         trace

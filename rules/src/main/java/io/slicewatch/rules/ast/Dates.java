@@ -89,7 +89,7 @@ public final class Dates {
     rule.states()
         .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
     return parts.stream().anyMatch(Expr.Time.class::isInstance)
-        || !rule.windows().isEmpty()
+        || rule.hasWindowsOrLookups()
         || rule.states().stream().anyMatch(state -> state.deadline() != null);
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Tells how long a stretch of time a rule can measure from one event: by timers that follow each
- * other, by windows, and by times that it keeps in variables. It errs towards longer.
+ * other, by windows and look-ups, and by times that it keeps in variables. It errs towards longer.
  */
 public final class Durations {
   /** Stands for any length, as of timers that go round or that a field sets. */
@@ -34,7 +34,8 @@ public final class Durations {
       }
     }
     // A time may be kept with a margin, compared with another, and come from a timer's step.
-    return sum(timersNs, sum(keptNs, durations.greatestMarginNs()));
+    long ownNs = sum(timersNs, sum(keptNs, durations.greatestMarginNs()));
+    return rule.lookups().stream().mapToLong(Lookup::durationNs).reduce(ownNs, Durations::sum);
   }
 
   private long runFrom(int index) {

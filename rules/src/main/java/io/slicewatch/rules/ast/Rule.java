@@ -1,5 +1,7 @@
 package io.slicewatch.rules.ast;
 
+import io.slicewatch.wire.EventSchema;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A rule that has passed every check.
  *
  * @param parameters in the order written. A rule {@code per all} has none
+ * @param lookups those that lead to fields that the rule uses, for only those fields, each after
+ *     the ones that it needs
  * @param triggers every trigger that a window or a line names, once each, in order of first
  *     appearance
  * @param conditions by event, the {@code if} of its declaration. Every line for that event has it
@@ -29,6 +33,7 @@ public record Rule(
     RuleInfo info,
     List<Variable> variables,
     List<Window> windows,
+    List<Lookup> lookups,
     List<Trigger> triggers,
     Map<String, Expr> conditions,
     List<State> states,
@@ -44,6 +49,9 @@ public record Rule(
   /** The most windows that a rule may have. */
   public static final int MAX_WINDOWS = 32;
 
+  /** The most look-ups that a rule may need. */
+  public static final int MAX_LOOKUPS = 32;
+
   /** The most states that a rule may have. */
   public static final int MAX_STATES = 1024;
 
@@ -57,12 +65,52 @@ public record Rule(
         info,
         variables,
         windows,
+        lookups,
         triggers,
         conditions,
         List.copyOf(others),
         text,
         place,
         outline);
+  }
+
+  /** The same rule with its look-ups, and with the conditions of their origins too. */
+  public Rule withLookups(List<Lookup> needed, Map<String, Expr> allConditions) {
+    return new Rule(
+        name,
+        parameters,
+        info,
+        variables,
+        windows,
+        List.copyOf(needed),
+        triggers,
+        Map.copyOf(allConditions),
+        states,
+        text,
+        place,
+        outline == null ? null : outline.withLookups(needed, allConditions));
+  }
+
+  /** The event types that it uses, once each: its triggers', and then those that are looked up. */
+  public List<String> eventNames() {
+    return Stream.concat(
+            triggers.stream().map(Trigger::event), lookups.stream().map(Lookup::origin))
+        .distinct()
+        .toList();
+  }
+
+  /** Those of some event types that are looked up: bit i stands for event name i, modulo 64. */
+  public long originBits(Collection<String> types) {
+    long bits = 0;
+    for (Lookup lookup : lookups) {
+      bits |= types.contains(lookup.origin()) ? 1L << eventNames().indexOf(lookup.origin()) : 0;
+    }
+    return bits;
+  }
+
+  /** Whether a step can depend on earlier events other than through its instance. */
+  public boolean hasWindowsOrLookups() {
+    return !windows.isEmpty() || !lookups.isEmpty();
   }
 
   /** Whether this is a form "at most N" with N over 1. One more event never spares it a failure. */
@@ -73,7 +121,18 @@ public record Rule(
   /** The one-line form that has these states, and this rule for its outline. */
   public Rule asOutlineOf(List<State> exact) {
     return new Rule(
-        name, parameters, info, variables, windows, triggers, conditions, exact, text, place, this);
+        name,
+        parameters,
+        info,
+        variables,
+        windows,
+        lookups,
+        triggers,
+        conditions,
+        exact,
+        text,
+        place,
+        this);
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */
@@ -125,6 +184,30 @@ public record Rule(
    * with them.
    */
   public Set<String> fieldsUsed(String event) {
+    Set<String> used = fieldsOfSteps(event);
+    for (Lookup lookup : lookups) {
+      if (lookup.origin().equals(event)) {
+        lookup.taken().forEach(taken -> used.add(taken.from()));
+      }
+      if (lookup.origin().equals(event) || lookup.event().equals(event)) {
+        used.addAll(lookup.by());
+      }
+    }
+    return used;
+  }
+
+  /** The looked-up fields of an event that steps use. The rule sees no event that lacks one. */
+  public List<EventSchema.Field> lookedUpFields(String event) {
+    Set<String> used = lookups.isEmpty() ? Set.of() : fieldsOfSteps(event);
+    return lookups.stream()
+        .filter(lookup -> lookup.event().equals(event))
+        .flatMap(lookup -> lookup.taken().stream())
+        .map(Lookup.Taken::as)
+        .filter(field -> used.contains(field.declaredName()))
+        .toList();
+  }
+
+  private Set<String> fieldsOfSteps(String event) {
     Set<String> used = new HashSet<>();
     Consumer<Expr> note =
         expr -> {

@@ -10,7 +10,6 @@ import io.slicewatch.wire.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +39,7 @@ public final class EventType {
   private final FieldType[] fieldTypes;
   private final int[] presences;
   private Route[] routes = {};
+  private Route[] stepRoutes = {};
   private int usedCells;
 
   /** Whether some route binds each field. */
@@ -64,16 +64,14 @@ public final class EventType {
 
   /** This type with the fields of some windows after its own. It is in no program. */
   EventType followedBy(List<Window> windows) {
-    List<EventSchema.Field> fields = new ArrayList<>(schema.fields());
-    windows.forEach(window -> fields.addAll(window.fields()));
-    List<String> names = fields.stream().map(EventSchema.Field::name).toList();
     return wholly(
-        new EventDeclaration(
-            new EventSchema(name(), fields), name(), names, Set.of(), Set.of(), null));
+        declaration.followedBy(
+            windows.stream().flatMap(window -> window.fields().stream()).toList()));
   }
 
   void connect(List<Route> routes) {
     this.routes = routes.toArray(new Route[0]);
+    this.stepRoutes = routes.stream().filter(route -> !route.isInput()).toArray(Route[]::new);
     this.usedCells = FIELD_CELLS * routes.stream().mapToInt(Route::usedFields).max().orElse(0);
     for (Route route : routes) {
       route.boundFields().forEach(field -> isBound[field] = true);
@@ -154,6 +152,11 @@ public final class EventType {
    */
   public Route[] routes() {
     return routes;
+  }
+
+  /** The same without the {@linkplain Route#isInput inputs}. */
+  public Route[] stepRoutes() {
+    return stepRoutes;
   }
 
   /** Whether some rule wants, or may turn out to want, an event of this type at this time. */

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
@@ -27,11 +28,15 @@ import java.util.Set;
  * written.
  *
  * <p>A rule may instead be placed by its {@linkplain OwnKeys own key}, which then has all 64 bits.
+ *
+ * <p>A rule with look-ups lies whole at one position, which its name gives. No lane can tell which
+ * binding an event has before the look-up is done.
  */
 public final class Layout {
   private static final int LEADING_BITS = 32;
 
   private final int ownParameter;
+  private final long basePosition;
   private final int[] order;
   private final int[] bits;
   private final Set<Trigger> readers;
@@ -43,7 +48,12 @@ public final class Layout {
 
   Layout(Rule rule, int ownParameter) {
     this.ownParameter = ownParameter;
-    this.order = ownParameter == OwnKeys.NONE ? chooseOrder(rule) : new int[] {ownParameter};
+    boolean isSpread = rule.lookups().isEmpty();
+    this.basePosition = isSpread ? 0 : Hashing.komihash5_0().hashCharsToLong(rule.name());
+    this.order =
+        !isSpread
+            ? new int[0]
+            : ownParameter == OwnKeys.NONE ? chooseOrder(rule) : new int[] {ownParameter};
     this.readers = findReaders(rule);
     this.bits = new int[order.length];
     int shares = order.length - (readers.isEmpty() ? 1 : 0);
@@ -58,6 +68,11 @@ public final class Layout {
   /** The one of several parameters by which alone the rule is placed, or -1. */
   public int ownParameter() {
     return ownParameter;
+  }
+
+  /** The lowest position that any binding can have. */
+  public long basePosition() {
+    return basePosition;
   }
 
   boolean hasReaders() {
@@ -100,7 +115,7 @@ public final class Layout {
   }
 
   long firstPosition(int prefixLength, int[] hashIndexes, long[] hashes) {
-    long position = 0;
+    long position = basePosition;
     int fixed = 0;
     for (int i = 0; i < prefixLength; i++) {
       fixed += bits[i];
@@ -149,7 +164,7 @@ public final class Layout {
     for (Trigger trigger : rule.triggers()) {
       if (rule.mask(trigger) == rule.fullMask()
           && rule.fullMask() != 0
-          && rule.windows().isEmpty()) {
+          && !rule.hasWindowsOrLookups()) {
         readers.add(trigger);
       }
     }

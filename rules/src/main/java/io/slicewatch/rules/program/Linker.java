@@ -4,7 +4,6 @@ import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Replays a history of rule changes into rule versions, event types and routes.
@@ -116,7 +116,9 @@ final class Linker {
     List<List<Route>> routesByType = new ArrayList<>();
     types.forEach(_ -> routesByType.add(new ArrayList<>()));
     for (RuleVersion version : compiled) {
-      version.routes().forEach(route -> routesByType.get(route.type().index()).add(route));
+      Stream.concat(version.routes().stream(), version.arrivals().stream())
+          .distinct()
+          .forEach(route -> routesByType.get(route.type().index()).add(route));
     }
     types.forEach(type -> type.connect(routesByType.get(type.index())));
     return compiled;
@@ -152,12 +154,8 @@ final class Linker {
   }
 
   private VersionHistory add(Rule rule, AppliedRules change) {
-    Set<String> accepted = new HashSet<>();
-    for (Trigger trigger : rule.triggers()) {
-      if (change.acceptedTypes().contains(trigger.event())) {
-        accepted.add(trigger.event());
-      }
-    }
+    Set<String> accepted = new HashSet<>(rule.eventNames());
+    accepted.retainAll(change.acceptedTypes());
     VersionHistory version =
         new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, accepted);
     versions.add(version);
@@ -169,21 +167,31 @@ final class Linker {
   private void connect(long timeNs) {
     Map<String, List<VersionHistory>> users = new HashMap<>();
     for (VersionHistory version : current.values()) {
-      for (Trigger trigger : version.triggers()) {
-        users.computeIfAbsent(trigger.event(), _ -> new ArrayList<>()).add(version);
+      for (String event : version.latest.eventNames()) {
+        users.computeIfAbsent(event, _ -> new ArrayList<>()).add(version);
       }
     }
     declared.forEach(
         (name, event) -> inForce.put(name, typeFor(event, users.getOrDefault(name, List.of()))));
     for (VersionHistory version : current.values()) {
-      List<Trigger> triggers = version.triggers();
-      for (int i = 0; i < triggers.size(); i++) {
-        version.connect(i, Objects.requireNonNull(inForce.get(triggers.get(i).event())), timeNs);
-      }
+      version.connect(event -> Objects.requireNonNull(inForce.get(event)), this::joined, timeNs);
     }
     for (VersionHistory version : draining) {
-      version.reconnect(type -> typeFor(type.declaration(), List.of(version)), timeNs);
+      Map<String, EventType> present = version.presentTypes();
+      version.connect(
+          event ->
+              typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
+          this::joined,
+          timeNs);
     }
+  }
+
+  /** Adds a type that no source sends, and that is not found by its name. */
+  private EventType joined(EventType own, List<EventSchema.Field> lookedUp) {
+    types.add(
+        new EventType(
+            types.size(), own.declaration().followedBy(lookedUp), own.dispensableFields()));
+    return types.getLast();
   }
 
   private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {

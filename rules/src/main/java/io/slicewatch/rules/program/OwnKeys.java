@@ -61,7 +61,7 @@ final class OwnKeys {
   }
 
   private static boolean isPlain(Rule rule) {
-    return rule.levels().length == 1 && !new Layout(rule).hasReaders();
+    return rule.levels().length == 1 && rule.lookups().isEmpty() && !new Layout(rule).hasReaders();
   }
 
   /** Whether an event leaves the first state, and can only fail in any other. */

@@ -90,7 +90,12 @@ public final class Program {
     return stoppedEarly;
   }
 
-  /** Every event type, by index. */
+  /** The types that files declare. In a program of one change, each is at its index. */
+  public List<EventType> declaredTypes() {
+    return types.stream().filter(type -> typesNamed(type.name()).contains(type)).toList();
+  }
+
+  /** Every event type, by index, with the {@linkplain Route#joinedType joined} ones. */
   public List<EventType> types() {
     return types;
   }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How events of one type reach one rule version through one trigger: the parameters that they bind,
  * the positions that they go to, and the lines that they try in each state.
+ *
+ * <p>Events reach a rule with look-ups in two stages. An <em>input</em>, which is a route with no
+ * trigger, brings each to the rule's position. There it gets its looked-up fields and a {@linkplain
+ * #joinedType type} that only this rule has, whose routes take it on.
  */
 public final class Route {
   private static final Line[] NO_LINES = {};
@@ -35,6 +39,7 @@ public final class Route {
   private final int trigger;
   private final EventType type;
   private final EventType stepType;
+  private final @Nullable EventType joinedType;
   private final long fromNs;
   private final int mask;
   private final int level;
@@ -50,6 +55,7 @@ public final class Route {
     Trigger named = source.triggers().get(trigger);
     this.rule = rule;
     this.trigger = trigger;
+    this.joinedType = null;
     this.type = type;
     this.fromNs = fromNs;
     this.untilNs = untilNs;
@@ -75,6 +81,33 @@ public final class Route {
     } else {
       this.kind = openBits == 0 ? Kind.POINT : openBits == -1 ? Kind.EVERYWHERE : Kind.RANGE;
     }
+  }
+
+  /** Makes an input. */
+  Route(
+      RuleVersion rule, EventType type, @Nullable EventType joinedType, long fromNs, long untilNs) {
+    this.rule = rule;
+    this.trigger = -1;
+    this.type = type;
+    this.stepType = type;
+    this.joinedType = joinedType;
+    this.fromNs = fromNs;
+    this.untilNs = untilNs;
+    this.mask = 0;
+    this.level = -1;
+    this.fieldByParameter = new int[0];
+    this.leadingFields = new int[0];
+    this.openBits = 0;
+    this.kind = Kind.POINT;
+  }
+
+  public boolean isInput() {
+    return trigger < 0;
+  }
+
+  /** For an input, the type as which the rule's steps get its events, unless they get none. */
+  public @Nullable EventType joinedType() {
+    return joinedType;
   }
 
   private Lines compiled() {

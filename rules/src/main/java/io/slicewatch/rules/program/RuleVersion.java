@@ -3,7 +3,6 @@ package io.slicewatch.rules.program;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +45,7 @@ public final class RuleVersion {
 
   private final Variables variables;
   private final List<Route> routes = new ArrayList<>();
+  private final List<Route> inputs = new ArrayList<>();
   private final Route[] latestRoutes;
 
   private volatile @Nullable SplicedRule spliced;
@@ -77,6 +77,10 @@ public final class RuleVersion {
       latestRoutes[each.trigger] =
           new Route(this, each.trigger, each.type, each.fromNs, Math.min(each.untilNs, untilNs));
       routes.add(latestRoutes[each.trigger]);
+    }
+    for (VersionHistory.Input each : history.inputs) {
+      inputs.add(
+          new Route(this, each.type, each.joined, each.fromNs, Math.min(each.untilNs, untilNs)));
     }
   }
 
@@ -200,7 +204,7 @@ public final class RuleVersion {
 
   /** The names of the event types that the rule uses, once each. */
   public List<String> eventNames() {
-    return written.triggers().stream().map(Trigger::event).distinct().toList();
+    return written.eventNames();
   }
 
   public int parameterCount() {
@@ -224,6 +228,14 @@ public final class RuleVersion {
 
   public Variables variables() {
     return variables;
+  }
+
+  public boolean hasLookups() {
+    return !written.lookups().isEmpty();
+  }
+
+  public boolean hasWindowsOrLookups() {
+    return written.hasWindowsOrLookups();
   }
 
   public boolean hasWindows() {
@@ -256,6 +268,11 @@ public final class RuleVersion {
   /** Every route that the version has had. A trigger has one at any one time. */
   public List<Route> routes() {
     return Collections.unmodifiableList(routes);
+  }
+
+  /** The routes by which events come from sources: its inputs if it has look-ups. */
+  public List<Route> arrivals() {
+    return hasLookups() ? Collections.unmodifiableList(inputs) : routes();
   }
 
   /** The newest route of a trigger. Only the layout of the event differs in older ones. */

@@ -3,11 +3,16 @@ package io.slicewatch.rules.program;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.EventSchema.Field;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,20 @@ final class VersionHistory {
     }
   }
 
+  /** The same for one event of a rule with look-ups. See {@link Route#isInput}. */
+  static final class Input {
+    final EventType type;
+    final @Nullable EventType joined;
+    final long fromNs;
+    long untilNs = Long.MAX_VALUE;
+
+    Input(EventType type, @Nullable EventType joined, long fromNs) {
+      this.type = type;
+      this.joined = joined;
+      this.fromNs = fromNs;
+    }
+  }
+
   final int index;
   final long key;
   final long fromNs;
@@ -45,6 +64,7 @@ final class VersionHistory {
 
   final TreeMap<Long, RuleInfo> infoFromNs = new TreeMap<>();
   final List<Connection> connections = new ArrayList<>();
+  final List<Input> inputs = new ArrayList<>();
 
   /** The text that was applied last. */
   Rule latest;
@@ -61,6 +81,7 @@ final class VersionHistory {
   long firstReleaseUntilNs = Long.MAX_VALUE;
 
   private final List<Connection> openByTrigger = new ArrayList<>();
+  private final Map<String, Input> openInputs = new HashMap<>();
 
   VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes) {
     this.index = index;
@@ -88,8 +109,42 @@ final class VersionHistory {
     return texts.firstEntry().getValue().triggers();
   }
 
-  /** Has a trigger's events arrive through a type from a time on, unless they already do. */
-  void connect(int trigger, EventType type, long timeNs) {
+  /**
+   * Has each event arrive through a declared type from a time on, unless it already does.
+   *
+   * @param joiner makes a type that has some looked-up fields after those of a declared one
+   */
+  void connect(
+      Function<String, EventType> typeOf,
+      BiFunction<EventType, List<Field>, EventType> joiner,
+      long timeNs) {
+    for (String event : latest.lookups().isEmpty() ? List.<String>of() : latest.eventNames()) {
+      EventType type = typeOf.apply(event);
+      Input open = openInputs.get(event);
+      if (open == null || open.type.index() != type.index()) {
+        boolean takesSteps = triggers().stream().anyMatch(each -> each.event().equals(event));
+        inputs.add(
+            new Input(
+                type,
+                takesSteps ? joiner.apply(type, latest.lookedUpFields(event)) : null,
+                timeNs));
+        openInputs.put(event, inputs.getLast());
+        if (open != null) {
+          open.untilNs = timeNs;
+        }
+      }
+    }
+    for (int trigger = 0; trigger < triggers().size(); trigger++) {
+      String event = triggers().get(trigger).event();
+      Input input = openInputs.get(event);
+      connect(
+          trigger,
+          input == null ? typeOf.apply(event) : Objects.requireNonNull(input.joined),
+          timeNs);
+    }
+  }
+
+  private void connect(int trigger, EventType type, long timeNs) {
     Connection next = new Connection(trigger, type, timeNs);
     if (trigger == openByTrigger.size()) {
       openByTrigger.add(next);
@@ -100,11 +155,12 @@ final class VersionHistory {
     }
   }
 
-  /** Moves each trigger from its present type to the one that a function gives for that. */
-  void reconnect(UnaryOperator<EventType> next, long timeNs) {
-    for (int trigger = 0; trigger < openByTrigger.size(); trigger++) {
-      connect(trigger, next.apply(openByTrigger.get(trigger).type), timeNs);
-    }
+  /** By event, the declared type through which it arrives now. */
+  Map<String, EventType> presentTypes() {
+    Map<String, EventType> present = new HashMap<>();
+    openByTrigger.forEach(open -> present.put(open.type.name(), open.type));
+    openInputs.forEach((event, open) -> present.put(event, open.type));
+    return present;
   }
 
   void removeAt(long timeNs) {

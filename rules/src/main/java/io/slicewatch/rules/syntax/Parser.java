@@ -95,6 +95,7 @@ final class Parser {
     Token spelling = name;
     List<FieldDecl> fields = new ArrayList<>();
     Term condition = null;
+    List<Syntax.LookupDecl> lookups = new ArrayList<>();
     try {
       spelling = tokens.accept("from") ? spelling() : name;
       tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
@@ -105,16 +106,33 @@ final class Parser {
       }
       tokens.expect(")", "put ',' between fields and ')' after the last");
       condition = tokens.accept("if") ? terms.expression() : null;
-      if (tokens.at("with")) {
-        throw tokens.abandon(
-            tokens.peek(),
-            "this release has no look-ups",
-            "have the event's source send the field");
+      while (tokens.accept("with")) {
+        lookups.add(lookup());
       }
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    events.add(new EventDecl(name, spelling, fields, condition, skipped));
+    events.add(new EventDecl(name, spelling, fields, condition, lookups, skipped));
+  }
+
+  private Syntax.LookupDecl lookup() {
+    String fix = "write with FIELD from last EVENT by KEY within 30d";
+    List<Syntax.Taken> taken = new ArrayList<>();
+    do {
+      Token field = tokens.name("a field");
+      taken.add(
+          new Syntax.Taken(field, tokens.accept("as") ? tokens.name("a field's name") : field));
+    } while (tokens.accept(","));
+    tokens.expect("from", fix);
+    tokens.expect("last", fix);
+    Token origin = tokens.name("an event's name");
+    tokens.expect("by", "name the keys that both events have, as in: by order");
+    List<Token> by = new ArrayList<>();
+    do {
+      by.add(tokens.name("a key"));
+    } while (tokens.accept(","));
+    tokens.expect("within", "say how far back to look, as in: within 30d");
+    return new Syntax.LookupDecl(taken, origin, by, terms.timerDurationNs());
   }
 
   private FieldDecl field() {

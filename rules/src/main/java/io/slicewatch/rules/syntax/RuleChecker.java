@@ -88,6 +88,7 @@ final class RuleChecker {
             declared.info(),
             List.copyOf(variables),
             List.copyOf(windows.windows.values()),
+            List.of(),
             List.copyOf(triggers.firstUse.keySet()),
             Map.copyOf(conditions),
             List.copyOf(states),

@@ -30,10 +30,14 @@ public final class RuleCompiler {
   private static final long MAX_TABLE_CELLS = 8_000_000;
 
   private final Errors errors = new Errors();
+
+  /** The events as rules see them, with the fields that they look up. */
+  private final Map<String, EventDeclaration> joined = new HashMap<>();
+
   private final Map<String, EventSchema> events = new LinkedHashMap<>();
   private final Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
   private final Map<String, EventDecl> eventsBySpelling = new HashMap<>();
-  private final Map<String, Token> eventNames = new HashMap<>();
+  private final Map<String, EventDecl> written = new LinkedHashMap<>();
   private final Set<String> brokenEvents = new HashSet<>();
   private final Map<String, Token> ruleNames = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
@@ -55,8 +59,10 @@ public final class RuleCompiler {
       parser.events.forEach(compiler::declare);
       declared.addAll(parser.rules);
     }
-    declared.forEach(compiler::check);
+    LookupChecker lookups = compiler.checkLookups();
+    declared.forEach(rule -> compiler.check(rule, lookups));
     compiler.errors.throwIfAny();
+    compiler.declarations.forEach((name, event) -> compiler.events.put(name, event.schema()));
     return new RuleSet(
         List.copyOf(files),
         Collections.unmodifiableMap(compiler.events),
@@ -69,6 +75,18 @@ public final class RuleCompiler {
     return new Tokens(file, new Errors()).atEnd();
   }
 
+  private LookupChecker checkLookups() {
+    LookupChecker lookups = new LookupChecker(written, declarations, brokenEvents, errors);
+    declarations.forEach((name, event) -> joined.put(name, event.joined()));
+    joined.forEach((name, event) -> events.put(name, event.schema()));
+    events.keySet().removeAll(brokenEvents);
+    return lookups;
+  }
+
+  private static List<?> lookupWords(EventDecl event) {
+    return event.lookups().stream().map(Syntax.LookupDecl::words).toList();
+  }
+
   private void declare(EventDecl event) {
     String name = event.name().text();
     if (event.broken()) {
@@ -78,17 +96,22 @@ public final class RuleCompiler {
     long optional = event.fields().stream().filter(Syntax.FieldDecl::isOptional).count();
     String limit =
         MAX_FIELDS + " fields" + (optional == 0 ? "" : ", and an optional one counts twice");
-    refuseIf(event.fields().size() + optional > MAX_FIELDS, event.name(), "an event", limit);
+    int taken = event.lookups().stream().mapToInt(lookup -> lookup.taken().size()).sum();
+    refuseIf(
+        event.fields().size() + optional + taken > MAX_FIELDS, event.name(), "an event", limit);
     EventDeclaration declaration = EventChecker.check(event, errors);
     EventDeclaration earlier = declarations.putIfAbsent(name, declaration);
     events.putIfAbsent(name, declaration.schema());
-    Token first = eventNames.computeIfAbsent(name, _ -> event.name());
+    EventDecl first = written.computeIfAbsent(name, _ -> event);
     EventDecl namesake = eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> event);
-    if (earlier != null && !earlier.equals(declaration)) {
+    boolean looksUpAlike = lookupWords(first).equals(lookupWords(event));
+    if (earlier != null && !(earlier.equals(declaration) && looksUpAlike)) {
       errors.add(
           event.name(),
-          "event '" + name + "' is declared differently at " + first.place(),
-          "remove one, or make both 'event " + earlier + "'");
+          "event '" + name + "' is declared differently at " + first.name().place(),
+          looksUpAlike
+              ? "remove one, or make both 'event " + earlier + "'"
+              : "remove one, or give both the same look-ups");
     } else if (!namesake.name().text().equals(name)
         && (namesake.condition() == null || event.condition() == null)) {
       errors.add(
@@ -104,7 +127,7 @@ public final class RuleCompiler {
         events.size() > MAX_DECLARATIONS, event.name(), "a rule set", MAX_DECLARATIONS + " events");
   }
 
-  private void check(RuleDecl declared) {
+  private void check(RuleDecl declared, LookupChecker lookups) {
     Token name = declared.name();
     Token first = ruleNames.putIfAbsent(name.text(), name);
     if (first != null) {
@@ -133,18 +156,23 @@ public final class RuleCompiler {
     if (declared.form() != null && declared.form().sentence() instanceof Form.MatchedBy match) {
       declared = declared.withMachine(FormMachine.outline(declared.form(), typesOf(match)));
     }
-    RuleChecker checker = new RuleChecker(declared, events, declarations, brokenEvents, errors);
+    RuleChecker checker = new RuleChecker(declared, events, joined, brokenEvents, errors);
     Rule rule = checker.check();
     if (rule != null && declared.form() != null) {
       RuleDecl exact =
           declared.withMachine(
               FormMachine.exact(
                   declared.form(), checker.triggers(), typesOf(declared.form().sentence())));
-      Rule machine = new RuleChecker(exact, events, declarations, brokenEvents, errors).check();
+      Rule machine = new RuleChecker(exact, events, joined, brokenEvents, errors).check();
       rule = machine == null ? null : rule.asOutlineOf(machine.states());
     }
     if (rule != null) {
-      rules.add(rule);
+      rules.add(lookups.addTo(rule));
+      refuseIf(
+          rules.getLast().lookups().size() > Rule.MAX_LOOKUPS,
+          name,
+          "a rule",
+          Rule.MAX_LOOKUPS + " look-ups");
       countCells(rule);
       refuseIf(tableCells > MAX_TABLE_CELLS, name, "a rule set", MAX_TABLE_CELLS + " table cells");
     }

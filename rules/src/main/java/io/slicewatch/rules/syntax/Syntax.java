@@ -20,7 +20,21 @@ final class Syntax {
       Token spelling,
       List<FieldDecl> fields,
       @Nullable Term condition,
+      List<LookupDecl> lookups,
       boolean broken) {}
+
+  record LookupDecl(List<Taken> taken, Token origin, List<Token> by, long durationNs) {
+    /** A value that is equal for two that say the same. */
+    List<?> words() {
+      return List.of(
+          taken.stream().map(each -> List.of(each.from.text(), each.as.text())).toList(),
+          origin.text(),
+          by.stream().map(Token::text).toList(),
+          durationNs);
+    }
+  }
+
+  record Taken(Token from, Token as) {}
 
   /** A field. Its spelling is the string after {@code from}, or else its name. */
   record FieldDecl(Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling) {}

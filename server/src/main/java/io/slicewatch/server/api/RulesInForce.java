@@ -5,7 +5,6 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +43,7 @@ final class RulesInForce {
   }
 
   static List<String> typesOf(Rule rule) {
-    return rule.triggers().stream().map(Trigger::event).distinct().toList();
+    return rule.eventNames();
   }
 
   RuleSet ruleSet() {

@@ -103,7 +103,8 @@ public final class TraceCheck {
    */
   public Result run(TraceInput input, VerdictSink sink) {
     Declarations declared =
-        new Declarations(program.types().stream().map(EventType::declaration).toList(), options);
+        new Declarations(
+            program.declaredTypes().stream().map(EventType::declaration).toList(), options);
     try {
       TraceSummary trace =
           new TraceReader(input, declared, sources, false).read(resources, new Sorting(input));
@@ -149,7 +150,8 @@ public final class TraceCheck {
     @Override
     public void start(Events sample, boolean isLarge) {
       lookAlikes =
-          LookAlikes.in(sample, program.types().stream().map(EventType::schema).toList(), rules);
+          LookAlikes.in(
+              sample, program.declaredTypes().stream().map(EventType::schema).toList(), rules);
       long bytes = input.expectedBytes();
       long rangeBytes = BYTES_FOR_A_RANGE + BYTES_FOR_A_RULE * program.rules().size();
       long wanted = bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / rangeBytes, MAX_RANGES);
@@ -265,6 +267,7 @@ public final class TraceCheck {
   }
 
   private boolean startsInstances(Route route) {
-    return typeWasSeen[route.type().index()] && route.lines(0).length > 0;
+    return typeWasSeen[program.latestType(route.type().name()).index()]
+        && route.lines(0).length > 0;
   }
 }

@@ -1,0 +1,232 @@
+package io.slicewatch.engine.lookups;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that one look-up may match under one key, on the heap, while a block that has the key
+ * is joined.
+ *
+ * <p>The last event is not enough. One that races with the event that asks may have come after it,
+ * and two that race with each other may have come in either order. So an origin is kept until
+ * another has surely followed it, and is itself surely before all events to come.
+ */
+final class KeyOrigins {
+  /** Past this many, the two oldest are kept as one. */
+  private static final int MOST_KEPT = 3;
+
+  /** An origin in the block, with its event's index there. */
+  private record Coming(int index, Origin origin) {}
+
+  final Binding key;
+
+  private final byte @Nullable [] stored;
+  private final long durationNs;
+  private final int cells;
+
+  /** In the trace's order: the stored ones, and those of the block that have been passed. */
+  private final List<Origin> past = new ArrayList<>(MOST_KEPT + 1);
+
+  private List<Coming> coming = List.of();
+  private int passed;
+  private long dueNs = Long.MIN_VALUE;
+
+  KeyOrigins(Binding key, byte @Nullable [] stored, long durationNs, int cells) {
+    this.key = key;
+    this.stored = stored;
+    this.durationNs = durationNs;
+    this.cells = cells;
+    rewind();
+  }
+
+  private void rewind() {
+    past.clear();
+    passed = 0;
+    if (stored != null) {
+      ByteReader in = new ByteReader(stored, 0, stored.length);
+      dueNs = in.readLong();
+      while (in.hasMore()) {
+        past.add(Origin.read(in, cells));
+      }
+    }
+  }
+
+  /** Takes the block's origins, in order, before any is passed. */
+  void expect(int index, Origin origin) {
+    coming = coming.isEmpty() ? new ArrayList<>(1) : coming;
+    coming.add(new Coming(index, origin));
+  }
+
+  /** Moves on to just before an event of the block. */
+  void passTo(JoinedEvent event) {
+    while (passed < coming.size() && coming.get(passed).index < event.index) {
+      passNext();
+    }
+    forget(event.placeNs);
+  }
+
+  private void passNext() {
+    Origin next = coming.get(passed++).origin;
+    forget(next.time().stampNs());
+    past.add(next);
+    if (past.size() > MOST_KEPT) {
+      Origin oldest = past.removeFirst();
+      past.set(0, oldest.orLater(past.getFirst()));
+    }
+  }
+
+  /** Drops the oldest origins, while no event from a time on can match them. */
+  private void forget(long timeNs) {
+    long earliestNs = Times.plus(timeNs, -Protocol.MAX_ERROR_NS);
+    while (!past.isEmpty()
+        && (!mayBeInReach(past.getFirst(), earliestNs) || isOldestReplacedBy(earliestNs))) {
+      past.removeFirst();
+    }
+  }
+
+  private boolean isOldestReplacedBy(long timeNs) {
+    for (int i = 1; i < past.size(); i++) {
+      Origin later = past.get(i);
+      if (later.isSure()
+          && later.time().latestNs() <= timeNs
+          && past.getFirst().time().precedes(later.time())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayBeInReach(Origin origin, long askedNs) {
+    return origin.time().latestNs() >= Times.plus(askedNs, -durationNs);
+  }
+
+  /** The cells of an event's match by the accepted events in the trace's order, if it has one. */
+  byte @Nullable [][] stampedMatch(EventTime asked) {
+    for (int i = past.size() - 1; i >= 0; i--) {
+      Origin origin = past.get(i);
+      if (origin.stamped() != null && origin.stampedNs() <= asked.stampNs()) {
+        return origin.stampedNs() >= Times.plus(asked.stampNs(), -durationNs)
+            ? origin.stamped()
+            : null;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Lists the cells of each match that an event may truly have had, and returns the earliest time
+   * at which a hidden event could bear on that.
+   *
+   * @param missing the cells to list if it may have had none
+   * @param mostEarlyNs no origin in the block happened longer than this before its time
+   */
+  long addPossibleMatches(EventTime asked, byte[][] missing, long mostEarlyNs, List<byte[][]> all) {
+    long sinceNs = Long.MAX_VALUE;
+    Origin lastSure = null;
+    for (int i = past.size() - 1; i >= 0; i--) {
+      Origin origin = past.get(i);
+      if (mayBeInReach(origin, asked.earliestNs()) && !isReplacedBefore(i, asked)) {
+        origin.addPossibleCells(all);
+        sinceNs = Math.min(sinceNs, origin.sinceNs());
+      }
+      lastSure = lastSure == null && isSurelyBefore(origin, asked) ? origin : lastSure;
+    }
+    for (int i = passed; i < coming.size(); i++) {
+      Origin later = coming.get(i).origin;
+      if (later.time().stampNs() - mostEarlyNs >= asked.latestNs()) {
+        break;
+      } else if (!asked.precedes(later.time())) {
+        later.addPossibleCells(all);
+        sinceNs = Math.min(sinceNs, later.sinceNs());
+      }
+    }
+    if (lastSure == null
+        || lastSure.time().earliestNs() < Times.plus(asked.latestNs(), -durationNs)) {
+      all.add(missing);
+      return Math.min(sinceNs, Times.plus(asked.earliestNs(), -durationNs));
+    }
+    return Math.min(sinceNs, Math.min(asked.earliestNs(), lastSure.time().earliestNs()));
+  }
+
+  /** Lists the cells of every origin that may have come from a time on, and before an event. */
+  void addThoseSince(long sinceNs, EventTime asked, List<byte[][]> all) {
+    Stream.concat(
+            past.stream().filter(origin -> origin.time().latestNs() >= sinceNs),
+            coming.stream()
+                .skip(passed)
+                .map(Coming::origin)
+                .filter(later -> !asked.precedes(later.time())))
+        .forEach(origin -> origin.addPossibleCells(all));
+  }
+
+  private boolean isReplacedBefore(int index, EventTime asked) {
+    for (int i = index + 1; i < past.size(); i++) {
+      if (isSurelyBefore(past.get(i), asked)
+          && past.get(index).time().precedes(past.get(i).time())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSurelyBefore(Origin origin, EventTime asked) {
+    return origin.isSure() && origin.time().precedes(asked);
+  }
+
+  /** Whether the match that a late event had at its own time cannot have been forgotten since. */
+  boolean stillHasMatchOf(EventTime late) {
+    return past.stream().anyMatch(Origin::isSure)
+        && past.stream().allMatch(origin -> origin.time().latestNs() < late.earliestNs());
+  }
+
+  /** Stores the origins up to a time, if the block had any. This ends its use. */
+  void save(SpillingMap map, long untilNs, ByteWriter scratch) {
+    if (passed > 0 && coming.get(passed - 1).origin.time().stampNs() > untilNs) {
+      rewind();
+    }
+    while (passed < coming.size() && coming.get(passed).origin.time().stampNs() <= untilNs) {
+      passNext();
+    }
+    if (passed > 0) {
+      store(map, scratch);
+    }
+  }
+
+  /** Removes a key that has come due at a time, or has it come due again. This ends its use. */
+  void review(SpillingMap map, long timeNs, ByteWriter scratch) {
+    forget(timeNs);
+    dueNs = Long.MIN_VALUE;
+    if (past.isEmpty()) {
+      map.remove(key);
+    } else {
+      store(map, scratch);
+    }
+  }
+
+  /** A key keeps its due time when it gets a newer origin, since moving it in the queue is dear. */
+  private void store(SpillingMap map, ByteWriter out) {
+    if (dueNs == Long.MIN_VALUE) {
+      for (Origin origin : past) {
+        dueNs =
+            Math.max(
+                dueNs,
+                Times.plus(
+                    Times.plus(origin.time().latestNs(), durationNs), Protocol.MAX_ERROR_NS + 1));
+      }
+    }
+    out.clear();
+    out.writeLong(dueNs);
+    for (int i = 0; i < past.size(); i++) {
+      past.get(i).write(out);
+    }
+    map.put(key, out.toArray(), dueNs);
+  }
+}

@@ -1,0 +1,145 @@
+package io.slicewatch.engine.lookups;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Positions;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.Lookup;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.EventSchema.Field;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reports the events of one rule that had no match, or may have had another. */
+final class LookupReports {
+  private static final long SECOND_NS = 1_000_000_000;
+
+  /** One report stands for a look-up's misses of so long. */
+  private static final long MISSES_NS = 3_600 * SECOND_NS;
+
+  /** Dismissing the gap with this ID ends the doubt from all open matches so far. */
+  final long doubtId;
+
+  final String unsureReason;
+
+  private final Engine engine;
+  private final int rule;
+  private final VerdictSink sink;
+  private final List<LookupTable> tables;
+
+  /**
+   * By look-up, the time before which no more misses are reported. The last is for open matches.
+   */
+  private final long[] quietUntilNs;
+
+  LookupReports(Engine engine, int rule, List<LookupTable> tables, VerdictSink sink) {
+    RuleVersion version = engine.program().rule(rule);
+    this.engine = engine;
+    this.rule = rule;
+    this.tables = tables;
+    this.sink = sink;
+    this.doubtId = Positions.eventHash(version.key(), version.fromNs()) | 1;
+    this.unsureReason =
+        Lookups.UNSURE
+            + "a race, a dropped event or the start of a gap leaves open which event was matched. The doubt ends once its effect has timed out, or with `slicewatch gaps dismiss "
+            + Gap.formatId(doubtId)
+            + "`.";
+    this.quietUntilNs = new long[tables.size() + 1];
+    Arrays.fill(quietUntilNs, Long.MIN_VALUE);
+  }
+
+  /** Takes each event whose steps need a match, in the trace's order. */
+  void tell(JoinedEvent event) {
+    if (event.isUnsure()) {
+      String message = "the match of a " + event.layout.type.name() + " is not certain";
+      long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
+      event.possibleBindings(_ -> true).stream()
+          .filter(binding -> binding.mask() != 0)
+          .forEach(binding -> report(event, binding, number, message, unsureReason));
+      if (isDue(tables.size(), event, SECOND_NS)) {
+        report(event, Binding.EMPTY, number, message, unsureReason);
+      }
+    } else if (event.fields == null) {
+      tellMiss(event);
+    }
+  }
+
+  private void tellMiss(JoinedEvent event) {
+    int index = 0;
+    while (!tables.get(index).isAskedBy(event)
+        || !Cells.anyIs(Cells.MISSING, event.cells, tables.get(index).given)) {
+      index++;
+    }
+    if (isDue(index, event, MISSES_NS)) {
+      Lookup lookup = tables.get(index).lookup;
+      report(
+          event,
+          Binding.EMPTY,
+          doubtId + index,
+          "a %s found nothing to look up in a %s".formatted(lookup.event(), lookup.origin()),
+          Lookups.NO_MATCH
+              + "`%s` gave this event no value, so the rule did not see it. This stands for all such events of the next hour."
+                  .formatted(RuleText.lookup(lookup)));
+    }
+  }
+
+  private boolean isDue(int kind, JoinedEvent event, long quietNs) {
+    boolean isDue = event.placeNs >= quietUntilNs[kind];
+    if (isDue) {
+      quietUntilNs[kind] = Times.plus(event.placeNs, quietNs);
+    }
+    return isDue;
+  }
+
+  private void report(
+      JoinedEvent event, Binding binding, long number, String message, String reason) {
+    RuleVersion version = engine.program().rule(rule);
+    EventSchema own = event.layout.type.schema();
+    Map<String, String> keys = new LinkedHashMap<>();
+    for (Field field : own.fields()) {
+      int cell = event.layout.cellNames.indexOf(field.name());
+      if (cell >= 0
+          && field.type() == FieldType.KEY
+          && !own.isOptional(own.indexOf(field.name()))) {
+        keys.put(field.name(), Keys.unpack(event.cells[cell], 0));
+      }
+    }
+    long timeNs = event.placeNs;
+    Evidence shown =
+        new Evidence.Event(
+            own.name(), engine.sources().name(event.source), timeNs, "", "", keys, "");
+    sink.accept(
+        new Verdict(
+            Verdicts.id(binding, version, timeNs, number),
+            Verdict.Kind.INCONCLUSIVE,
+            Verdicts.rule(engine.program(), version, timeNs),
+            binding.toMap(version),
+            timeNs,
+            timeNs,
+            message,
+            List.of(shown),
+            reason,
+            List.of()));
+  }
+
+  void write(ByteWriter out) {
+    Arrays.stream(quietUntilNs).forEach(out::writeLong);
+  }
+
+  void read(ByteReader in) {
+    Arrays.setAll(quietUntilNs, _ -> in.readLong());
+  }
+}

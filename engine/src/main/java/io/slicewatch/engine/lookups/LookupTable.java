@@ -1,0 +1,219 @@
+package io.slicewatch.engine.lookups;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.rules.ast.Lookup;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * One look-up of one rule. It joins a block at a time: it first takes all the block's origins,
+ * since one that is later in the trace may truly have come first, and then answers each event that
+ * asks.
+ */
+final class LookupTable {
+  /** An event with more possible lists of cells than this keeps only what they have in common. */
+  private static final int MOST_POSSIBLE = 8;
+
+  final Lookup lookup;
+
+  /** The cells of the event that asks: its keys, and those that it gets. */
+  final int[] askedKeys;
+
+  final int[] given;
+
+  private final int index;
+  private final SpillingMap map;
+  private final int[] originKeys;
+  private final int[] taken;
+  private final byte[][] missing;
+  private final byte[][] unknown;
+
+  /** If an origin's keys are looked up themselves, how far back that can reach. Otherwise 0. */
+  private final long keysReachNs;
+
+  /** Holds the origins whose keys are unknown. */
+  private final Binding anyKey;
+
+  private final Map<Binding, KeyOrigins> open = new LinkedHashMap<>();
+  private final List<byte[][]> matches = new ArrayList<>();
+  private final ByteWriter scratch = new ByteWriter(128);
+  private long mostEarlyNs;
+
+  /** Keeps its origins in a map, under bindings whose mask is the look-up's index. */
+  LookupTable(Rule rule, int index, SpillingMap map) {
+    this.lookup = rule.lookups().get(index);
+    this.index = index;
+    this.map = map;
+    List<String> ofEvent = JoinLayout.cellNames(rule, lookup.event());
+    List<String> ofOrigin = JoinLayout.cellNames(rule, lookup.origin());
+    this.askedKeys = lookup.by().stream().mapToInt(ofEvent::indexOf).toArray();
+    this.originKeys = lookup.by().stream().mapToInt(ofOrigin::indexOf).toArray();
+    this.given =
+        lookup.taken().stream().mapToInt(each -> ofEvent.indexOf(each.as().name())).toArray();
+    this.taken = lookup.taken().stream().mapToInt(each -> ofOrigin.indexOf(each.from())).toArray();
+    this.missing = Cells.allOf(Cells.MISSING, given.length);
+    this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
+    this.anyKey = new Binding(index, new byte[0]);
+    List<Lookup> earlier = rule.lookups().subList(0, index);
+    boolean looksUpKeys =
+        earlier.stream()
+            .anyMatch(other ->
+                other.event().equals(lookup.origin())
+                    && !other.takingOnly(lookup.by()).taken().isEmpty());
+    this.keysReachNs =
+        looksUpKeys
+            ? earlier.stream()
+                .mapToLong(other -> Times.plus(other.durationNs(), 2L * Protocol.MAX_ERROR_NS))
+                .reduce(0, Times::plus)
+            : 0;
+  }
+
+  boolean isAskedBy(JoinedEvent event) {
+    return (event.layout.asks >>> index & 1) != 0;
+  }
+
+  /**
+   * Gives a block's events their cells. Nothing is stored before {@link #save}.
+   *
+   * @param horizonNs every origin that is not among the events, or that lacks its own cells,
+   *     happened after this time
+   * @return the same for the events that got cells here
+   */
+  long join(List<JoinedEvent> events, long horizonNs) {
+    mostEarlyNs = 0;
+    for (JoinedEvent event : events) {
+      if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) {
+        expect(event);
+      }
+    }
+    long knownNs = horizonNs;
+    for (JoinedEvent event : events) {
+      if (isAskedBy(event)) {
+        answer(event);
+        long movedNs = event.placeNs - event.time.stampNs();
+        if (event.time.latestNs() + movedNs > horizonNs) {
+          knownNs = Math.min(knownNs, event.time.earliestNs() + movedNs - 1);
+        }
+      }
+    }
+    return knownNs;
+  }
+
+  private void expect(JoinedEvent event) {
+    mostEarlyNs = Math.max(mostEarlyNs, event.placeNs - event.time.earliestNs());
+    Binding stampedKey = Cells.keys(index, event.cells, originKeys);
+    byte[][] stamped = Cells.pick(event.cells, taken);
+    if (event.others.isEmpty() && !event.isDropped) {
+      if (stampedKey != null) {
+        origins(stampedKey)
+            .expect(
+                event.index,
+                new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs));
+      }
+      return;
+    }
+    Map<Binding, List<byte[][]>> byKey = new LinkedHashMap<>();
+    boolean mayBeNone = event.isDropped;
+    for (int i = -1; i < event.others.size(); i++) {
+      byte[][] cells = i < 0 ? event.cells : event.others.get(i);
+      if (Cells.anyIs(Cells.MISSING, cells, originKeys)) {
+        mayBeNone = true;
+      } else {
+        Binding key = Objects.requireNonNullElse(Cells.keys(index, cells, originKeys), anyKey);
+        byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(Cells.pick(cells, taken));
+      }
+    }
+    boolean isSure = !mayBeNone && byKey.size() == 1;
+    byKey.forEach((key, possible) -> {
+      byte[][] own = key.equals(stampedKey) && !event.isDropped ? stamped : null;
+      origins(key)
+          .expect(
+              event.index,
+              new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs));
+    });
+  }
+
+  private void answer(JoinedEvent event) {
+    byte[][] stamped = findMatches(event, event.cells);
+    Cells.put(stamped, event.cells, given);
+    if (event.others.isEmpty()
+        && matches.size() == 1
+        && Cells.areEqual(matches.getFirst(), stamped)) {
+      return;
+    }
+    List<byte[][]> others = new ArrayList<>();
+    addOthers(event, event.cells, others);
+    for (byte[][] cells : event.others) {
+      findMatches(event, cells);
+      addOthers(event, cells, others);
+    }
+    event.others = others.size() > MOST_POSSIBLE ? List.<byte[][]>of(Cells.common(others)) : others;
+  }
+
+  /** Adds what each of the {@link #matches} makes of some cells, if that is new. */
+  private void addOthers(JoinedEvent event, byte[][] cells, List<byte[][]> others) {
+    for (byte[][] match : matches) {
+      byte[][] other = cells.clone();
+      Cells.put(match, other, given);
+      if (!Cells.areEqual(other, event.cells)
+          && (others.size() > MOST_POSSIBLE
+              || others.stream().noneMatch(known -> Cells.areEqual(known, other)))) {
+        others.add(other);
+      }
+    }
+  }
+
+  /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
+  private byte[][] findMatches(JoinedEvent event, byte[][] cells) {
+    matches.clear();
+    Binding key = Cells.keys(index, cells, askedKeys);
+    if (key == null) {
+      matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);
+      return missing;
+    }
+    KeyOrigins origins = origins(key);
+    origins.passTo(event);
+    long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
+    if (keysReachNs > 0) {
+      origins(anyKey).passTo(event);
+      origins(anyKey).addThoseSince(sinceNs, event.time, matches);
+    }
+    if (event.isLate && (keysReachNs > 0 || !origins.stillHasMatchOf(event.time))) {
+      matches.add(unknown);
+    }
+    event.sinceNs = Math.min(event.sinceNs, Times.plus(sinceNs, -keysReachNs));
+    return Objects.requireNonNullElse(origins.stampedMatch(event.time), missing);
+  }
+
+  private KeyOrigins origins(Binding key) {
+    KeyOrigins origins = open.get(key);
+    if (origins == null) {
+      origins = load(key);
+      open.put(key, origins);
+    }
+    return origins;
+  }
+
+  private KeyOrigins load(Binding key) {
+    return new KeyOrigins(key, map.get(key), lookup.durationNs(), taken.length);
+  }
+
+  /** Stores the origins of the last block up to a time, and forgets the rest of it. */
+  void save(long untilNs) {
+    open.values().forEach(origins -> origins.save(map, untilNs, scratch));
+    open.clear();
+  }
+
+  /** Looks at a key that has come due by the rule's cut. */
+  void review(Binding key, long cutNs) {
+    load(key).review(map, cutNs, scratch);
+  }
+}

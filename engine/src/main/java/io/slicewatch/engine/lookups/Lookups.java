@@ -1,0 +1,282 @@
+package io.slicewatch.engine.lookups;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.IndirectDoubt;
+import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleShape;
+import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One engine's look-ups.
+ *
+ * <p>A rule with look-ups lies whole at one position, so one engine gets every event that it needs,
+ * in order. Here each becomes an event of a {@linkplain Route#joinedType joined type}, which has
+ * the looked-up fields too. Rows, windows, races and gaps see only those, and treat the rule like
+ * any other. That a match may truly have been another is weighed when a step fails: see {@link
+ * MatchDoubts}.
+ *
+ * <p>This stands in front of the engine's lookahead for races, which must be shown the joined
+ * events. An engine that has no such rule pays one test of a bit set for each block.
+ */
+public final class Lookups implements Lookahead {
+  /** How the reason of a verdict starts if an event had no match, or may have had another. */
+  public static final String NO_MATCH = "no match: ";
+
+  public static final String UNSURE = "look-up: ";
+
+  private final Engine engine;
+  private final VerdictSink sink;
+  private final Room room = new Room();
+  private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
+
+  /** The rules with look-ups that lie in the engine's range. */
+  private final BitSet owned = new BitSet();
+
+  private int rulesSeen;
+  private EventBlock shown = new EventBlock(0);
+  private EventBlock joined = new EventBlock(0);
+
+  /** Serves an engine, which it does not call before the engine calls it. */
+  public Lookups(Engine engine, VerdictSink sink) {
+    this.engine = engine;
+    this.sink = sink;
+  }
+
+  /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
+  public static boolean couldChangeMatch(Rule rule, Gap gap) {
+    return rule.lookups().stream()
+        .anyMatch(lookup ->
+            gap.types().contains(lookup.origin())
+                || (RuleShape.unsettlesOrder(gap) && gap.types().contains(lookup.event())));
+  }
+
+  private BitSet owned() {
+    for (; rulesSeen < engine.program().rules().size(); rulesSeen++) {
+      RuleVersion rule = engine.program().rule(rulesSeen);
+      owned.set(
+          rulesSeen, rule.hasLookups() && engine.range().contains(rule.layout().basePosition()));
+    }
+    return owned;
+  }
+
+  private RuleLookups of(int rule) {
+    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, rule, room, sink));
+  }
+
+  /** Those of some rules that are here, and have started by a time. */
+  private List<RuleLookups> among(BitSet rules, long timeNs) {
+    return !owned().intersects(rules)
+        ? List.of()
+        : owned.stream()
+            .filter(rule -> rules.get(rule) && hasStarted(rule, timeNs))
+            .mapToObj(this::of)
+            .toList();
+  }
+
+  private boolean hasStarted(int rule, long timeNs) {
+    long fromNs = engine.program().rule(rule).fromNs();
+    return fromNs <= timeNs && fromNs != AppliedRules.PENDING;
+  }
+
+  @Override
+  public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    List<RuleLookups> some =
+        around.size() == 0 ? List.of() : among(rules, around.timeNs(around.size() - 1));
+    if (some.isEmpty()) {
+      return engine.races().prepare(around, rules, cutNs, stopNs, horizonNs);
+    }
+    int first = around.firstAfter(cutNs, 0);
+    long knownNs = horizonNs;
+    long untilNs = stopNs;
+    for (RuleLookups each : some) {
+      long ownNs = each.join(around, first, horizonNs);
+      knownNs = Math.min(knownNs, ownNs);
+      untilNs = Math.min(untilNs, each.stopNs(ownNs));
+    }
+    if (untilNs > cutNs) {
+      untilNs =
+          engine.races().prepare(withJoined(around, first, some), rules, cutNs, untilNs, knownNs);
+    } else {
+      engine.races().noteUnseen(ErrorGrade.EXACT, cutNs);
+      untilNs = cutNs;
+    }
+    long racingFromNs = racingFromNs(around, untilNs);
+    for (RuleLookups each : some) {
+      each.admit(racingFromNs, rules.get(each.rule) ? untilNs : cutNs);
+    }
+    return untilNs;
+  }
+
+  private EventBlock withJoined(EventBlock around, int first, List<RuleLookups> some) {
+    int size = around.size() + some.stream().mapToInt(each -> each.mostShown(first)).sum();
+    shown = shown.capacity() < size ? new EventBlock(size + size / 2) : shown;
+    for (int event = 0; event < around.size(); event++) {
+      if (engine.program().type(around.type(event)).stepRoutes().length > 0) {
+        shown.addAs(
+            around,
+            event,
+            around.type(event),
+            around.bytes(event),
+            around.offset(event),
+            around.traceOffset(event));
+      }
+      for (int i = 0; i < some.size(); i++) {
+        some.get(i).show(around, event, shown);
+      }
+    }
+    return shown;
+  }
+
+  /** The time of the first event that may have happened after a time, or after a later event. */
+  private static long racingFromNs(EventBlock around, long timeNs) {
+    long earliestNs = timeNs;
+    for (int event = around.firstAfter(timeNs, 0); event < around.size(); event++) {
+      earliestNs = Math.min(earliestNs, around.earliestNs(event));
+    }
+    int event = 0;
+    while (event < around.size() && around.latestNs(event) < earliestNs) {
+      event++;
+    }
+    return event == around.size() ? Long.MAX_VALUE : around.timeNs(event);
+  }
+
+  @Override
+  public void applied() {
+    engine.races().applied();
+    byRule.values().forEach(RuleLookups::applied);
+    shown.clear();
+  }
+
+  @Override
+  public void dropArrays() {
+    engine.races().dropArrays();
+    shown = new EventBlock(0);
+    joined = new EventBlock(0);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return engine.races().isIdle();
+  }
+
+  @Override
+  public boolean isIdle(int rule, long untilNs) {
+    return engine.races().isIdle(rule, untilNs);
+  }
+
+  @Override
+  public void await(BitSet rules, long frontierNs) {
+    engine.races().await(rules, frontierNs);
+  }
+
+  @Override
+  public boolean awaits(int rule, long frontierNs) {
+    return engine.races().awaits(rule, frontierNs);
+  }
+
+  /**
+   * Takes each block that the engine is given, and gives the engine what its look-ups make of it.
+   */
+  public void apply(EventBlock block, BitSet rules) {
+    if (block.size() > 0 && !block.equals(joined)) {
+      for (RuleLookups each : among(rules, block.timeNs(block.size() - 1))) {
+        joined = joined.capacity() < block.size() ? new EventBlock(block.capacity()) : joined;
+        each.apply(block, joined);
+      }
+    }
+  }
+
+  /** Hears that a notice has arrived, before its place is reached. */
+  public void foresee() {
+    byRule.values().forEach(each -> each.doubts.forgetGaps());
+  }
+
+  /** Takes a notice at its place, and passes it on to the reasoning about gaps. */
+  public void notice(int rule, GapNotice notice) {
+    Runnable tellGaps = () -> engine.gaps().notice(rule, notice);
+    if (owned().get(rule) && hasStarted(rule, notice.atNs())) {
+      of(rule).doubts.notice(notice, tellGaps);
+    } else {
+      tellGaps.run();
+    }
+  }
+
+  /** Says what look-ups leave open about the failure of an event, while its step is being taken. */
+  public IndirectDoubt doubt(
+      int rule, Binding binding, EventBlock block, int event, long latestNs) {
+    of(rule).doubts.reach(block, event);
+    return of(rule).doubts.doubt(binding, true, block.timeNs(event), latestNs);
+  }
+
+  /** Does the same for a deadline. */
+  public IndirectDoubt doubt(int rule, Binding binding, long deadlineNs, long latestNs) {
+    of(rule).doubts.reach(deadlineNs);
+    return of(rule).doubts.doubt(binding, false, deadlineNs, latestNs);
+  }
+
+  /** Hears that a rule's cut is about to move. No address of a row may be held. */
+  public void advance(int rule, long cutNs) {
+    RuleLookups lookups = byRule.isEmpty() ? null : byRule.get(rule);
+    if (lookups != null && cutNs != Engine.ABANDONED) {
+      lookups.advance(cutNs);
+    }
+    if (lookups != null && cutNs >= engine.program().rule(rule).untilNs()) {
+      byRule.remove(rule);
+      lookups.close();
+    }
+  }
+
+  /** Copies the look-ups of the rules that lie in part of the engine's range. */
+  public SavedEntries snapshotEntries(PositionRange part) {
+    SavedEntries saved = new SavedEntries(room);
+    byRule.values().stream()
+        .filter(each -> part.contains(engine.program().rule(each.rule).layout().basePosition()))
+        .forEach(each -> each.save(saved));
+    return saved;
+  }
+
+  /** Takes in one piece of those. */
+  public void restoreEntries(byte[] piece) {
+    ByteReader in = new ByteReader(piece, 0, piece.length);
+    int rule = in.readCount();
+    if (rule >= engine.program().rules().size()) {
+      throw new IllegalArgumentException(
+          "a snapshot has look-ups of a rule that the program lacks");
+    } else if (owned().get(rule)) {
+      of(rule).restore(in);
+    }
+  }
+
+  /** Whether a rule has look-ups, and lies in another engine. */
+  public boolean isElsewhere(int rule) {
+    return engine.program().rule(rule).hasLookups() && !owned().get(rule);
+  }
+
+  /** Returns the memory that is held off the heap. */
+  public long bytes() {
+    return room.usedBytes();
+  }
+
+  /** Frees what is held. */
+  public void close() {
+    byRule.values().forEach(RuleLookups::close);
+    byRule.clear();
+  }
+}

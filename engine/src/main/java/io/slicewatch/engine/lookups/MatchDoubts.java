@@ -1,0 +1,346 @@
+package io.slicewatch.engine.lookups;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.IndirectDoubt;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.rules.ast.Lookup;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which of one rule's failures may rest on a wrong match.
+ *
+ * <p>Steps always get the stamped match. If the true one may be another, each binding that the
+ * event may have had is <em>marked</em>, and a mark on part of a binding holds for all that contain
+ * it. A mark lasts until whatever the event could have done has timed out, and each step under it
+ * renews it for that step's binding.
+ *
+ * <p>Events wait in a queue, and are taken in only when a failure, a notice or the rule's cut
+ * reaches them. So rows are stepped at full speed, and a failure is still judged by just what came
+ * before it.
+ */
+final class MatchDoubts {
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  /**
+   * Why a binding is in doubt.
+   *
+   * @param unsureNs the last time at which a race or a drop left a match open, if one did
+   * @param sinceNs a gap from this time up to {@code lastNs} could have changed a match
+   * @param untilNs the last time at which any of that can matter
+   */
+  private record Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
+    static final Mark NONE = new Mark(NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
+
+    Mark join(Mark other) {
+      return new Mark(
+          Math.max(unsureNs, other.unsureNs),
+          Math.min(sinceNs, other.sinceNs),
+          Math.max(lastNs, other.lastNs),
+          Math.max(untilNs, other.untilNs));
+    }
+
+    byte[] toBytes() {
+      ByteWriter out = new ByteWriter(4 * Long.BYTES);
+      LongStream.of(unsureNs, sinceNs, lastNs, untilNs).forEach(out::writeLong);
+      return out.toArray();
+    }
+
+    static Mark of(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes, 0, bytes.length);
+      return new Mark(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    }
+  }
+
+  final SpillingMap marks;
+
+  private final Engine engine;
+  private final int rule;
+  private final Rule text;
+  private final List<String> origins;
+  private final LookupReports reports;
+
+  /** For how long an event can bear on its binding, if that has no other. */
+  private final long effectNs;
+
+  private final boolean isRenewed;
+
+  private final ArrayDeque<JoinedEvent> coming = new ArrayDeque<>();
+  private final Set<Integer> markedMasks = new TreeSet<>();
+  private @Nullable JoinedEvent current;
+
+  /** The gaps that could change a match. Some are placed after the last notice, and lie ahead. */
+  private @Nullable List<Stretch> gaps;
+
+  private long noticedNs = NO_TIME;
+  private long mostEarlyNs;
+  private boolean isAnyUnsure;
+  private long lastAskedNs = NO_TIME;
+  private long dismissedNs = NO_TIME;
+
+  MatchDoubts(Engine engine, int rule, Room room, LookupReports reports) {
+    RuleVersion version = engine.program().rule(rule);
+    WindowPlan plan = new WindowPlan(version);
+    this.engine = engine;
+    this.rule = rule;
+    this.text = version.written();
+    this.origins = text.lookups().stream().map(Lookup::origin).distinct().toList();
+    this.reports = reports;
+    this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
+    this.effectNs = plan.effectNs();
+    this.isRenewed = effectNs != Timer.NEVER && !text.openingTriggers().isEmpty();
+  }
+
+  /**
+   * Queues the next event. One that the rule is not given must be {@linkplain #forgetAfter
+   * forgotten}.
+   */
+  void expect(JoinedEvent event) {
+    isAnyUnsure = (isAnyUnsure && !coming.isEmpty()) || event.isUnsure();
+    mostEarlyNs =
+        Math.max(
+            coming.isEmpty() ? 0 : mostEarlyNs, event.time.stampNs() - event.time.earliestNs());
+    coming.add(event);
+  }
+
+  int queued() {
+    return coming.size();
+  }
+
+  void forgetAfter(long timeNs) {
+    while (!coming.isEmpty() && coming.getLast().placeNs > timeNs) {
+      coming.removeLast();
+    }
+  }
+
+  /** Takes in the events up to a time. */
+  void reach(long timeNs) {
+    while (!coming.isEmpty() && coming.getFirst().placeNs <= timeNs) {
+      takeNext();
+    }
+  }
+
+  /** Takes in the events up to and including one that the rule's steps get. */
+  void reach(EventBlock block, int event) {
+    while ((current == null || !current.isOf(block, event))
+        && !coming.isEmpty()
+        && coming.getFirst().placeNs <= block.timeNs(event)) {
+      takeNext();
+    }
+  }
+
+  private void takeNext() {
+    JoinedEvent event = coming.remove();
+    current = event;
+    if (isRenewed && marks.size() > 0) {
+      for (Binding binding : event.possibleBindings(JoinLayout.BoundCells::writes)) {
+        mark(binding, markOf(binding, event.placeNs), event.placeNs);
+      }
+    }
+    if (event.needsMatch() && !event.isLate) {
+      lastAskedNs = Math.max(lastAskedNs, event.time.latestNs());
+      reports.tell(event);
+      Mark own = markOf(event);
+      if (own != null) {
+        event
+            .possibleBindings(JoinLayout.BoundCells::writes)
+            .forEach(binding -> mark(binding, own, event.placeNs));
+      }
+    }
+  }
+
+  /** Says why an event's own match may be wrong, or returns null if it cannot be. */
+  private @Nullable Mark markOf(JoinedEvent event) {
+    boolean isHidden = mayHaveHiddenMatch(event);
+    return isHidden || event.isUnsure()
+        ? new Mark(
+            event.isUnsure() ? event.placeNs : NO_TIME,
+            isHidden ? event.sinceNs : Long.MAX_VALUE,
+            isHidden ? event.time.latestNs() : NO_TIME,
+            NO_TIME)
+        : null;
+  }
+
+  boolean mayHaveHiddenMatch(JoinedEvent event) {
+    return event.needsMatch()
+        && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
+  }
+
+  /** The place of the last gap that meets a stretch, of those placed by its end or by now. */
+  private long lastGapNs(long fromNs, long untilNs, long nowNs) {
+    List<Stretch> all = gaps();
+    long lastNs = NO_TIME;
+    for (int i = 0; i < all.size() && fromNs <= untilNs; i++) {
+      Stretch gap = all.get(i);
+      if (gap.gap().fromNs() <= untilNs
+          && gap.untilNs() >= fromNs
+          && gap.atNs() <= Math.max(untilNs, nowNs)) {
+        lastNs = Math.max(lastNs, gap.atNs());
+      }
+    }
+    return lastNs;
+  }
+
+  private List<Stretch> gaps() {
+    List<Stretch> known = gaps;
+    if (known == null) {
+      known =
+          engine
+              .gaps()
+              .gapsKnown(rule, Math.max(noticedNs, engine.cutNs(rule)))
+              .filter(gap -> Lookups.couldChangeMatch(text, gap.gap()))
+              .toList();
+      gaps = known;
+    }
+    return known;
+  }
+
+  private void mark(Binding binding, @Nullable Mark why, long timeNs) {
+    if (why != null && effectNs > 0) {
+      long untilNs = effectNs == Timer.NEVER ? Timer.NEVER : Times.plus(timeNs, effectNs);
+      Mark mark =
+          new Mark(why.unsureNs, why.sinceNs, why.lastNs, untilNs)
+              .join(Objects.requireNonNullElse(stored(binding, timeNs), Mark.NONE));
+      markedMasks.add(binding.mask());
+      marks.put(binding, mark.toBytes(), mark.untilNs);
+    }
+  }
+
+  /** Joins the marks of a binding and of its parts. */
+  private @Nullable Mark markOf(Binding binding, long timeNs) {
+    Mark all = null;
+    for (int mask : markedMasks) {
+      all = (mask & ~binding.mask()) == 0 ? join(all, stored(binding.project(mask), timeNs)) : all;
+    }
+    return all;
+  }
+
+  private static @Nullable Mark join(@Nullable Mark one, @Nullable Mark other) {
+    return one == null ? other : other == null ? one : one.join(other);
+  }
+
+  /** Returns what still counts of a stored mark. */
+  private @Nullable Mark stored(Binding binding, long timeNs) {
+    byte[] bytes = marks.get(binding);
+    Mark mark = bytes == null ? null : Mark.of(bytes);
+    if (mark == null || mark.untilNs < timeNs) {
+      return null;
+    } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
+      return mark;
+    } else if (mark.unsureNs > dismissedNs) {
+      return new Mark(mark.unsureNs, Long.MAX_VALUE, NO_TIME, mark.untilNs);
+    }
+    marks.remove(binding);
+    return null;
+  }
+
+  /**
+   * Judges a failure, once the events up to its step have been taken in.
+   *
+   * @param isOfEvent whether the last of those is its step
+   * @param latestNs the last moment at which it may truly have come
+   */
+  IndirectDoubt doubt(Binding binding, boolean isOfEvent, long timeNs, long latestNs) {
+    Mark mark = markOf(binding, timeNs);
+    mark = isOfEvent && current != null ? join(mark, markOf(current)) : mark;
+    for (JoinedEvent later : isAnyUnsure || !gaps().isEmpty() ? coming : List.<JoinedEvent>of()) {
+      if (later.placeNs - mostEarlyNs >= latestNs) {
+        break;
+      } else if (!later.isLate && later.time.earliestNs() < latestNs) {
+        Mark own = markOf(later);
+        boolean bears =
+            own != null
+                && later.possibleBindings(JoinLayout.BoundCells::writes).stream()
+                    .anyMatch(binding::contains);
+        mark = bears ? join(mark, own) : mark;
+      }
+    }
+    if (mark == null) {
+      return IndirectDoubt.NONE;
+    }
+    long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
+    // A gap can hold a violation back only once it has been placed.
+    String reason = mark.unsureNs > dismissedNs || gapNs > timeNs ? reports.unsureReason : null;
+    return gapNs == NO_TIME
+        ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE)
+        : new IndirectDoubt(reason, origins, Math.max(0, mark.sinceNs));
+  }
+
+  /** Takes a notice at its place, and has the reasoning about gaps take it too. */
+  void notice(GapNotice notice, Runnable tellGaps) {
+    long atNs = notice.atNs();
+    if (!coming.isEmpty() && coming.getFirst().placeNs < atNs) {
+      // Earlier events are weighed against the gaps as they were.
+      gaps = gaps();
+    }
+    tellGaps.run();
+    reach(atNs - 1);
+    noticedNs = Math.max(noticedNs, atNs);
+    forgetGaps();
+    switch (notice) {
+      case GapNotice.Opened opened -> markIfToldLate(opened.gap(), atNs);
+      case Stretch stretch -> markIfToldLate(stretch.gap(), atNs);
+      case GapNotice.Dismissed word when word.gapId() == reports.doubtId -> dismissedNs = atNs;
+      case GapNotice.Dismissed word when word.gapId() == Gap.ALL ->
+          dismissedNs = Math.max(dismissedNs, Math.min(atNs, word.throughNs(text.eventNames())));
+      case GapNotice.Dismissed _, GapNotice.Ended _ -> {}
+    }
+  }
+
+  /** No record tells which events asked in a stretch that has been judged. */
+  private void markIfToldLate(Gap gap, long atNs) {
+    if (gap.fromNs() < atNs
+        && gap.fromNs() <= lastAskedNs
+        && Lookups.couldChangeMatch(text, gap.seenBy(engine.program().rule(rule), atNs))) {
+      mark(Binding.EMPTY, new Mark(NO_TIME, gap.fromNs(), atNs, NO_TIME), atNs);
+    }
+  }
+
+  /** Call this when a notice arrives. */
+  void forgetGaps() {
+    gaps = null;
+  }
+
+  /** Hears that the rule's cut is about to move, and removes the marks that have run out. */
+  void advance(long cutNs) {
+    reach(cutNs);
+    for (Binding due; (due = marks.firstDueBy(cutNs)) != null; ) {
+      marks.remove(due);
+    }
+    marks.trim();
+    if (marks.size() == 0) {
+      markedMasks.clear();
+    }
+  }
+
+  /** Writes all but the marks. */
+  void write(ByteWriter out) {
+    out.writeLong(lastAskedNs);
+    out.writeLong(dismissedNs);
+    out.writeAll(markedMasks, (mask, to) -> to.writeVarint(mask));
+  }
+
+  void read(ByteReader in) {
+    lastAskedNs = in.readLong();
+    dismissedNs = in.readLong();
+    markedMasks.addAll(in.readAll(ByteReader::readCount));
+  }
+}

@@ -1,0 +1,123 @@
+package io.slicewatch.engine.races;
+
+/** Look-ups under error bounds, drops and gaps. Times are in ms. */
+class LookupScenariosTest extends StampedScenarios {
+  private static final String EVENTS =
+      """
+      event opened(user: key, login: key)
+      event used(login: key) with user from last opened by login within 10s
+      event banned(user: key)
+      """;
+  private static final String EACH_USE = EVENTS + "rule r per user { state s { on used fail \"x\" } }";
+  private static final String SOON_USED = EVENTS + "rule r per user { expect banned followed by used within 1s }";
+  private static final String USED_ONCE = EVENTS + "rule r per user { expect used at most once }";
+
+  private void opened(long ms, String source, String user, String login) {
+    emit(ms, 2, source, "opened", Map.of("user", user, "login", login));
+  }
+
+  private void used(long ms, String source, String login) {
+    emit(ms, 2, source, "used", Map.of("login", login));
+  }
+
+  private void banned(long ms, String user) {
+    emit(ms, 2, "desk", "banned", Map.of("user", user));
+  }
+
+  @Test
+  void oneSourcesBurstIsConclusive() {
+    for (int i = 0; i < 6; i++) {
+      opened(1000, "x", "u" + i, "s");
+      used(1000, "x", "s");
+    }
+    assertThat(failures(EACH_USE)).hasSize(6).containsOnly("violation 1000");
+  }
+
+  @Test
+  void aRaceWithTheMatchOrItsEndMakesASuspectOfThatStepAlone() {
+    opened(1000, "x", "ann", "s");
+    used(1001, "y", "s");
+    used(1010, "y", "s");
+    used(10_999, "y", "s");
+    used(11_100, "y", "s");
+    assertThat(failures(EACH_USE)).containsExactly("suspect 1001", "violation 1010", "suspect 10999");
+  }
+
+  @Test
+  void originsThatRaceMatterOnlyIfTheyDiffer() {
+    opened(1000, "x", "ann", "alike");
+    opened(1001, "y", "ann", "alike");
+    opened(2000, "x", "ann", "unlike");
+    opened(2001, "y", "bob", "unlike");
+    used(5000, "y", "alike");
+    used(6000, "y", "unlike");
+    assertThat(failures(EACH_USE)).containsExactly("violation 5000", "suspect 6000");
+  }
+
+  @Test
+  void aLaterOriginThatMayHaveComeFirstDoubtsOnlyItsKeyUntilThatTimesOut() {
+    banned(900, "ann");
+    banned(950, "bob");
+    used(1000, "y", "s");
+    opened(1001, "x", "ann", "s");
+    banned(9000, "ann");
+    assertThat(failures(SOON_USED)).containsExactly("suspect 1900", "violation 1950", "violation 10000");
+  }
+
+  @Test
+  void aDroppedOriginDoubtsThePossibleMatchesUntilADismissal() {
+    opened(1000, "x", "ann", "s");
+    opened(1100, "x", "bob", "s");
+    lost();
+    opened(1200, "x", "eve", "t");
+    opened(1300, "x", "ann", "v");
+    used(2000, "y", "s");
+    used(2100, "y", "t");
+    used(2200, "y", "t");
+    used(9000, "y", "v");
+    notice(new GapNotice.Dismissed(at(9500), Gap.ALL));
+    used(10_000, "y", "v");
+    assertThat(failures(USED_ONCE)).containsExactly("violation 2200", "suspect 9000", "violation 10000");
+  }
+
+  @Test
+  void aGapBeforeTheMatchChangesNothing() {
+    opened(1000, "x", "ann", "old");
+    gap("opened", 2000, 2100);
+    opened(3000, "x", "bob", "new");
+    used(4000, "y", "old");
+    used(5000, "y", "new");
+    assertThat(failures(EACH_USE)).containsExactly("suspect 4000", "violation 5000");
+  }
+
+  @Test
+  void aMissAfterAGapMayHaveBeenAnybodys() {
+    gap("opened", 100, 200);
+    banned(900, "ann");
+    used(1000, "y", "unknown");
+    banned(15_000, "ann");
+    used(15_500, "y", "unknown");
+    assertThat(failures(SOON_USED)).containsExactly("suspect 1900", "violation 16000");
+  }
+
+  @Test
+  void aSilenceThatHeldNothingGivesUpItsViolation() {
+    opened(1000, "x", "ann", "s");
+    notice(new GapNotice.Opened(at(1500), new Gap(9, "quiet", List.of("opened"), at(1500), Gap.Reason.SILENT)));
+    used(2000, "y", "s");
+    used(3000, "y", "s");
+    notice(new GapNotice.Ended(at(4000), 9, at(4000), true));
+    used(5000, "y", "s");
+    assertThat(failures(USED_ONCE)).containsExactly("suspect 3000", "violation 3000", "violation 5000");
+  }
+
+  @Test
+  void aLateOriginWithdrawsTheViolationsAfterIt() {
+    opened(1000, "x", "ann", "s");
+    used(1500, "y", "s");
+    used(4000, "y", "s");
+    opened(9000, "new", "bob", "s");
+    lateFrom(3500);
+    assertThat(withdrawnMs(EACH_USE, 1)).containsExactly(4000L);
+  }
+}
