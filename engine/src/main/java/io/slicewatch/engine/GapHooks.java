@@ -135,7 +135,7 @@ public interface GapHooks {
   void relieve();
 
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
-  void restore(byte[] saved);
+  void restore(byte[] saved, PositionRange from);
 
   /**
    * Returns the gaps with unknown keys that a rule has had and that still count, and those that are

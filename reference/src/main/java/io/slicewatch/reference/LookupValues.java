@@ -31,8 +31,8 @@ public final class LookupValues {
         TraceEvent match = match(lookup, fields, event.timeNs(), joined, rules);
         for (Lookup.Taken taken : lookup.taken()) {
           Object value = match == null ? Missing.VALUE : match.fields().get(taken.from());
-          if (value != null && !taken.as().isPresence()) {
-            fields.put(taken.as().name(), value);
+          if (!taken.as().isPresence()) {
+            fields.compute(taken.as().name(), (_, _) -> value);
           }
         }
       }

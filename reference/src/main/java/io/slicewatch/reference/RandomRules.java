@@ -2,6 +2,7 @@ package io.slicewatch.reference;
 
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -190,8 +191,10 @@ public final class RandomRules {
     for (int attempt = 1; ; attempt++) {
       String text = new Draft().write(name);
       try {
-        RuleSet.compile(declarations() + text);
-        return text;
+        Rule rule = RuleSet.compile(declarations() + text).rules().getFirst();
+        if (lookups.isEmpty() || !rule.lookups().isEmpty() || random.nextInt(8) == 0) {
+          return text;
+        }
       } catch (RuleException refused) {
         if (attempt == ATTEMPTS) {
           throw new IllegalStateException("no draft compiles:\n" + declarations() + text, refused);
@@ -232,7 +235,7 @@ public final class RandomRules {
     private final Map<String, FieldType> variables = new LinkedHashMap<>();
     private final List<String> usable = new ArrayList<>();
     private final List<String> readers = new ArrayList<>();
-    private final int stateCount = random.nextInt(1, favoursWindows ? 3 : 6);
+    private final int stateCount = random.nextInt(1, favoursWindows || !lookups.isEmpty() ? 3 : 6);
     private final boolean arithmetic = random.nextBoolean();
 
     /** Whether the rule keeps a time in the variable {@code t}, and computes deadlines. */
@@ -253,6 +256,12 @@ public final class RandomRules {
       events.forEach(this::consider);
       if (favoursWindows && usable.size() > 1 && random.nextBoolean()) {
         usable.subList(1, usable.size()).clear();
+      }
+      if (!lookups.isEmpty() && usable.size() > 2 && random.nextInt(4) > 0) {
+        // A gap of a type that is only looked up must cause doubt by that alone.
+        usable.removeFirst();
+        Collections.shuffle(usable, random);
+        usable.subList(2, usable.size()).clear();
       }
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
       if (usesAll && !variables.isEmpty() && body.length() % 2 == 0) {

@@ -1,7 +1,12 @@
 package io.slicewatch.rules;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How look-ups compile, and which rules an edit of one changes. */
@@ -32,9 +37,14 @@ class LookupsTest {
           with size from last opened by login within 1d         | size   | already has a field   | size as opened_size
           with size as old from last closed by login within 1d  | closed | closed -> closed      | in a variable
           """)
-  void anErrorPointsAtItsWordAndSaysHowToMendIt(String lookup, String word, String message, String fix) {
+  void anErrorPointsAtItsWordAndSaysHowToMendIt(
+      String lookup, String word, String message, String fix) {
     String line = "event closed(login: key, size: int) " + lookup;
-    List<Diagnostic> errors = errors("event opened(user: key, login: key, size: key, note: text)\n" + line + "\nrule r per user { state s { on closed } }");
+    List<Diagnostic> errors =
+        errors(
+            "event opened(user: key, login: key, size: key, note: text)\n"
+                + line
+                + "\nrule r per user { state s { on closed } }");
     assertThat(errors).hasSize(1);
     Diagnostic error = errors.getFirst();
     assertThat(error.place().line()).isEqualTo(2);
@@ -49,16 +59,23 @@ class LookupsTest {
 
   @Test
   void aCycleIsNamed() {
-    String cyclic = CHAIN.replace("\"test\"", "\"test\" with payout from last paid by order within 1d");
-    assertThat(errors(cyclic)).extracting(Diagnostic::message).containsExactly("look-ups form a cycle: paid -> settled -> charged -> paid");
+    String cyclic =
+        CHAIN.replace("\"test\"", "\"test\" with payout from last paid by order within 1d");
+    assertThat(errors(cyclic))
+        .extracting(Diagnostic::message)
+        .containsExactly("look-ups form a cycle: paid -> settled -> charged -> paid");
   }
 
   @Test
   void declarationsPrintAsTextThatDeclaresTheSame() {
     RuleSet rules = RuleSet.compile(CHAIN);
-    String printed = rules.declarations().values().stream().map(event -> "event " + event + "\n").collect(Collectors.joining());
+    String printed =
+        rules.declarations().values().stream()
+            .map(event -> "event " + event + "\n")
+            .collect(Collectors.joining());
     assertThat(RuleSet.compile(printed + CHAIN).declarations()).isEqualTo(rules.declarations());
-    assertThat(errors(printed + CHAIN.replace("1d", "2d")).getFirst().message()).contains("declared differently");
+    assertThat(errors(printed + CHAIN.replace("1d", "2d")).getFirst().message())
+        .contains("declared differently");
   }
 
   @Test
@@ -70,9 +87,17 @@ class LookupsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30d, 31d, CHANGED", "1d, 2d, CHANGED", "test, demo, CHANGED", "as extra, as more, UNCHANGED"})
+  @CsvSource({
+    "30d, 31d, CHANGED",
+    "1d, 2d, CHANGED",
+    "test, demo, CHANGED",
+    "as extra, as more, UNCHANGED"
+  })
   void anEditChangesTheRulesThatItBearsOn(String before, String after, RuleChange.Kind kind) {
-    assertThat(RuleChange.between(RuleSet.compile(CHAIN), RuleSet.compile(CHAIN.replace(before, after))))
-        .extracting(RuleChange::kind).containsExactly(kind, RuleChange.Kind.UNCHANGED);
+    assertThat(
+            RuleChange.between(
+                RuleSet.compile(CHAIN), RuleSet.compile(CHAIN.replace(before, after))))
+        .extracting(RuleChange::kind)
+        .containsExactly(kind, RuleChange.Kind.UNCHANGED);
   }
 }

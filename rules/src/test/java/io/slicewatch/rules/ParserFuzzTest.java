@@ -83,7 +83,10 @@ class ParserFuzzTest {
     assertThat(Program.of(rules).rules()).hasSameSizeAs(rules.rules());
     assertThat(Warnings.of(rules)).allMatch(warning -> warning.startsWith("rules:"));
     StringBuilder events = new StringBuilder();
-    rules.events().values().forEach(event -> events.append("event ").append(event).append('\n'));
+    rules
+        .declarations()
+        .values()
+        .forEach(event -> events.append("event ").append(event).append('\n'));
     for (Rule rule : rules.rules()) {
       assertThat(Diagram.mermaid(rule)).startsWith("stateDiagram");
       // The normal form is a rule too, unless it shows a variable that only a shorthand may name.

@@ -21,6 +21,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
 import io.slicewatch.simulator.oracle.Tally;
@@ -57,9 +58,6 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
-  /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
-  private static final long WHOLE_LANGUAGE = 1_000_000_000;
-
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
@@ -95,7 +93,8 @@ public final class Simulation {
     this.tenants =
         Stream.of(Tenant.Fate.values())
             .map(fate ->
-                new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
+                new Tenant(
+                    fate, world.newRandom(), !overloads, TenantRules.Language.of(recipe.seed())))
             .toList();
     this.cluster =
         new SimulatedCluster(

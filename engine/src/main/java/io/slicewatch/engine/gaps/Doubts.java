@@ -490,7 +490,7 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void restore(byte[] saved) {
+  public void restore(byte[] saved, PositionRange from) {
     ByteReader in = new ByteReader(saved, 0, saved.length);
     int format = in.readByte();
     if (format < FORMAT_WITHOUT_MARKS || format > FORMAT) {
@@ -501,6 +501,9 @@ public final class Doubts implements GapHooks {
     for (int left = in.readCount(); left > 0; left--) {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
+      if (engine.lookups().isSavedElsewhere(rule, from)) {
+        tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new Sidetracks());
+      }
       tracker.read(in);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {

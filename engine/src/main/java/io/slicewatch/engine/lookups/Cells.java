@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Works on lists of <em>cells</em>, each of which is one field's value as an event encodes it. */
+@SuppressWarnings("ReferenceEquality") // The two stand-ins are told apart by identity.
 final class Cells {
   /** Stands for a field that a look-up found no match for. */
   static final byte[] MISSING = new byte[0];

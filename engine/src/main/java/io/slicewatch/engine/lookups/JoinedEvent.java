@@ -95,7 +95,17 @@ final class JoinedEvent {
     return false;
   }
 
-  /** The bindings that it may truly have had through some triggers, less any unknown keys. */
+  /** What is left of its bindings that it can change, if all that it looks up is unknown. */
+  List<Binding> ownBindings() {
+    byte[][] own = cells.clone();
+    Cells.put(Cells.allOf(Cells.UNKNOWN, layout.lookedUp.length), own, layout.lookedUp);
+    return layout.triggers.stream()
+        .filter(JoinLayout.BoundCells::writes)
+        .map(trigger -> trigger.binding(own))
+        .toList();
+  }
+
+  /** The bindings that races and drops let it have through some triggers, less any unknown keys. */
   Set<Binding> possibleBindings(Predicate<JoinLayout.BoundCells> triggers) {
     Set<Binding> bindings = new LinkedHashSet<>();
     for (int i = -1; i < others.size(); i++) {

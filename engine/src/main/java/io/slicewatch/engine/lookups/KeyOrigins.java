@@ -37,6 +37,7 @@ final class KeyOrigins {
 
   private List<Coming> coming = List.of();
   private int passed;
+  private long passedNs = Long.MIN_VALUE;
   private long dueNs = Long.MIN_VALUE;
 
   KeyOrigins(Binding key, byte @Nullable [] stored, long durationNs, int cells) {
@@ -71,6 +72,7 @@ final class KeyOrigins {
       passNext();
     }
     forget(event.placeNs);
+    passedNs = event.placeNs;
   }
 
   private void passNext() {
@@ -189,7 +191,7 @@ final class KeyOrigins {
 
   /** Stores the origins up to a time, if the block had any. This ends its use. */
   void save(SpillingMap map, long untilNs, ByteWriter scratch) {
-    if (passed > 0 && coming.get(passed - 1).origin.time().stampNs() > untilNs) {
+    if (!coming.isEmpty() && passedNs > untilNs) {
       rewind();
     }
     while (passed < coming.size() && coming.get(passed).origin.time().stampNs() <= untilNs) {

@@ -133,7 +133,7 @@ final class LookupTable {
     }
     boolean isSure = !mayBeNone && byKey.size() == 1;
     byKey.forEach((key, possible) -> {
-      byte[][] own = key.equals(stampedKey) && !event.isDropped ? stamped : null;
+      byte[][] own = Objects.equals(key, stampedKey) && !event.isDropped ? stamped : null;
       origins(key)
           .expect(
               event.index,

@@ -264,6 +264,15 @@ public final class Lookups implements Lookahead {
     }
   }
 
+  /**
+   * Whether a rule that lies here lay outside a snapshot, which then lacks the gaps made of its
+   * late events.
+   */
+  public boolean isSavedElsewhere(int rule, PositionRange snapshot) {
+    return owned().get(rule)
+        && !snapshot.contains(engine.program().rule(rule).layout().basePosition());
+  }
+
   /** Whether a rule has look-ups, and lies in another engine. */
   public boolean isElsewhere(int rule) {
     return engine.program().rule(rule).hasLookups() && !owned().get(rule);

@@ -18,6 +18,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -160,11 +161,16 @@ final class MatchDoubts {
       reports.tell(event);
       Mark own = markOf(event);
       if (own != null) {
-        event
-            .possibleBindings(JoinLayout.BoundCells::writes)
-            .forEach(binding -> mark(binding, own, event.placeNs));
+        bindingsInDoubt(event, own).forEach(binding -> mark(binding, own, event.placeNs));
       }
     }
+  }
+
+  /** A hidden match may have had any keys. */
+  private static Collection<Binding> bindingsInDoubt(JoinedEvent event, Mark own) {
+    return own.lastNs == NO_TIME
+        ? event.possibleBindings(JoinLayout.BoundCells::writes)
+        : event.ownBindings();
   }
 
   /** Says why an event's own match may be wrong, or returns null if it cannot be. */
@@ -267,9 +273,7 @@ final class MatchDoubts {
       } else if (!later.isLate && later.time.earliestNs() < latestNs) {
         Mark own = markOf(later);
         boolean bears =
-            own != null
-                && later.possibleBindings(JoinLayout.BoundCells::writes).stream()
-                    .anyMatch(binding::contains);
+            own != null && bindingsInDoubt(later, own).stream().anyMatch(binding::contains);
         mark = bears ? join(mark, own) : mark;
       }
     }

@@ -382,13 +382,13 @@ public final class RowEngine implements Engine {
     return out.toArray();
   }
 
-  void restoreDoubts(byte[] saved, int version) {
+  void restoreDoubts(byte[] saved, int version, PositionRange from) {
     if (version == Chunks.WITHOUT_RACES) {
-      watchers.hooks.restore(saved);
+      watchers.hooks.restore(saved, from);
       return;
     }
     ByteReader in = new ByteReader(saved, 0, saved.length);
-    watchers.hooks.restore(in.readBytes());
+    watchers.hooks.restore(in.readBytes(), from);
     races.read(in);
   }
 

@@ -93,7 +93,7 @@ final class SnapshotReader implements Restore {
     } else if (kind == Chunks.RINGS && rings != null) {
       rings.read(in);
     } else if (in.readVarint() == rows) {
-      engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk));
+      engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk), ranges.getLast());
       gaps = new ByteWriter(0);
       codec = null;
       chunks = 0;

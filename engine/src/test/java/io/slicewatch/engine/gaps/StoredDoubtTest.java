@@ -142,7 +142,7 @@ class StoredDoubtTest {
     BitSet rules = BitSet.valueOf(new long[] {1});
     try (Engine engine = Engine.create(program, PositionRange.ALL, new Sources(), verdicts::add)) {
       engine.advance(rules, at(20));
-      engine.gaps().restore(Base64.getMimeDecoder().decode(saved));
+      engine.gaps().restore(Base64.getMimeDecoder().decode(saved), engine.range());
       engine.apply(new GapNotice.Ended(at(21), 7, at(21), true), rules);
       engine.advance(rules, at(99));
 

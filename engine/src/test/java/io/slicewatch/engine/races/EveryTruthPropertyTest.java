@@ -41,8 +41,7 @@ final class EveryTruthPropertyTest {
   }
 
   static Stream<RacedTrace> tracesWithLookups() {
-    return RandomCase.seedsOfLookups(100)
-        .mapToObj(seed -> new RacedTrace(seed, 50, start -> start.writer.file(2)));
+    return RandomCase.seedsOfLookups(100).mapToObj(RacedTrace::new);
   }
 
   private static Finding finding(Verdict verdict) {

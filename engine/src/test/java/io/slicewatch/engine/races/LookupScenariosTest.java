@@ -1,5 +1,13 @@
 package io.slicewatch.engine.races;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 /** Look-ups under error bounds, drops and gaps. Times are in ms. */
 class LookupScenariosTest extends StampedScenarios {
   private static final String EVENTS =
@@ -8,8 +16,10 @@ class LookupScenariosTest extends StampedScenarios {
       event used(login: key) with user from last opened by login within 10s
       event banned(user: key)
       """;
-  private static final String EACH_USE = EVENTS + "rule r per user { state s { on used fail \"x\" } }";
-  private static final String SOON_USED = EVENTS + "rule r per user { expect banned followed by used within 1s }";
+  private static final String EACH_USE =
+      EVENTS + "rule r per user { state s { on used fail \"x\" } }";
+  private static final String SOON_USED =
+      EVENTS + "rule r per user { expect banned followed by used within 1s }";
   private static final String USED_ONCE = EVENTS + "rule r per user { expect used at most once }";
 
   private void opened(long ms, String source, String user, String login) {
@@ -40,7 +50,8 @@ class LookupScenariosTest extends StampedScenarios {
     used(1010, "y", "s");
     used(10_999, "y", "s");
     used(11_100, "y", "s");
-    assertThat(failures(EACH_USE)).containsExactly("suspect 1001", "violation 1010", "suspect 10999");
+    assertThat(failures(EACH_USE))
+        .containsExactly("suspect 1001", "violation 1010", "suspect 10999");
   }
 
   @Test
@@ -61,7 +72,8 @@ class LookupScenariosTest extends StampedScenarios {
     used(1000, "y", "s");
     opened(1001, "x", "ann", "s");
     banned(9000, "ann");
-    assertThat(failures(SOON_USED)).containsExactly("suspect 1900", "violation 1950", "violation 10000");
+    assertThat(failures(SOON_USED))
+        .containsExactly("suspect 1900", "violation 1950", "violation 10000");
   }
 
   @Test
@@ -77,7 +89,8 @@ class LookupScenariosTest extends StampedScenarios {
     used(9000, "y", "v");
     notice(new GapNotice.Dismissed(at(9500), Gap.ALL));
     used(10_000, "y", "v");
-    assertThat(failures(USED_ONCE)).containsExactly("violation 2200", "suspect 9000", "violation 10000");
+    assertThat(failures(USED_ONCE))
+        .containsExactly("violation 2200", "suspect 9000", "violation 10000");
   }
 
   @Test
@@ -103,12 +116,15 @@ class LookupScenariosTest extends StampedScenarios {
   @Test
   void aSilenceThatHeldNothingGivesUpItsViolation() {
     opened(1000, "x", "ann", "s");
-    notice(new GapNotice.Opened(at(1500), new Gap(9, "quiet", List.of("opened"), at(1500), Gap.Reason.SILENT)));
+    notice(
+        new GapNotice.Opened(
+            at(1500), new Gap(9, "quiet", List.of("opened"), at(1500), Gap.Reason.SILENT)));
     used(2000, "y", "s");
     used(3000, "y", "s");
     notice(new GapNotice.Ended(at(4000), 9, at(4000), true));
     used(5000, "y", "s");
-    assertThat(failures(USED_ONCE)).containsExactly("suspect 3000", "violation 3000", "violation 5000");
+    assertThat(failures(USED_ONCE))
+        .containsExactly("suspect 3000", "violation 3000", "violation 5000");
   }
 
   @Test

@@ -106,7 +106,15 @@ final class RacedTrace {
   private final Map<String, Stamped> lastBySource = new TreeMap<>();
 
   RacedTrace(int seed) {
-    this(seed, 50, start -> seed % 3 == 0 ? commonRule(start) : start.writer.file(2));
+    this(
+        seed,
+        50,
+        start ->
+            seed >= RandomCase.LOOKUPS && seed % 3 > 0
+                ? commonRuleWithLookups(start)
+                : seed % 3 == 0 && seed < RandomCase.LOOKUPS
+                    ? commonRule(start)
+                    : start.writer.file(2));
   }
 
   RacedTrace(int seed, int events, Function<RandomCase, String> file) {
@@ -185,6 +193,19 @@ final class RacedTrace {
   /** One of the shapes that the judge has short cuts for, which random rules seldom have. */
   private static String commonRule(RandomCase start) {
     return COMMON_EVENTS + commonRuleAlone(start, -1);
+  }
+
+  /** The same, with a key and an amount that only types outside the rule have. */
+  static String commonRuleWithLookups(RandomCase start) {
+    return """
+    event x(a: key, b: key, n: int)
+    event p(a: key, b: key, n: int)
+    event q(b: key, c: key) with a from last p by b within WAIT
+    event y(b: key) with a, n from last p by b within WAIT
+    event z(c: key) with a from last q by c within WAIT
+    """
+            .replace("WAIT", start.tickNs * start.random.nextInt(3, 100) / MS + "ms")
+        + commonRuleAlone(start, -1);
   }
 
   /** The same without {@link #COMMON_EVENTS}, given its place among them or -1 for any. */

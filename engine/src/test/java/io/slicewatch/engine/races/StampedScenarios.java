@@ -41,7 +41,11 @@ abstract class StampedScenarios {
 
   /** The event has the keys {@code k} and {@code j}, and the number {@code n}. */
   void emit(long ms, int boundMs, String source, String type, long n) {
-    TraceEvent event = TraceEvent.of(type, source, at(ms), Map.of("k", "k1", "j", "j1", "n", n));
+    emit(ms, boundMs, source, type, Map.of("k", "k1", "j", "j1", "n", n));
+  }
+
+  void emit(long ms, int boundMs, String source, String type, Map<String, Object> fields) {
+    TraceEvent event = TraceEvent.of(type, source, at(ms), fields);
     events.add(new Stamped(event, boundMs * MS, boundMs * MS, Tags.NONE));
   }
 

@@ -69,13 +69,15 @@ public final class Tenant {
 
   /**
    * @param mayHaveRandomRules false where the load must be steady, since random timers may loop
-   * @param usesWholeLanguage whether its rules are always random, with windows and optional fields
    */
   public Tenant(
-      Fate fate, RandomGenerator random, boolean mayHaveRandomRules, boolean usesWholeLanguage) {
+      Fate fate,
+      RandomGenerator random,
+      boolean mayHaveRandomRules,
+      TenantRules.Language language) {
     this.fate = fate;
     this.random = random;
-    this.rules = new TenantRules(name(), random, mayHaveRandomRules, usesWholeLanguage);
+    this.rules = new TenantRules(name(), random, mayHaveRandomRules, language);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
     this.inTrueTime = random.nextInt(4) > 0 && fate != Fate.EDITED;
     this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);

@@ -14,6 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one tenant's rule file. All its names start with the tenant's, so tenants never meet. */
 public final class TenantRules {
+  /** How much of the language rules use. Beyond the core they are always random. */
+  public enum Language {
+    CORE,
+    WITH_WINDOWS,
+    WITH_LOOKUPS;
+
+    /**
+     * Each has a thousand million seeds, so that lower ones give the runs that they always have.
+     */
+    public static Language of(long seed) {
+      return seed < 1_000_000_000 ? CORE : seed < 2_000_000_000 ? WITH_WINDOWS : WITH_LOOKUPS;
+    }
+  }
+
   /** The field that numbers a tenant's events. */
   public static final String SERIAL = "serial";
 
@@ -49,7 +63,7 @@ public final class TenantRules {
       """;
 
   private static final Pattern DURATION = Pattern.compile("(\\d+)ms");
-  private static final Pattern DECLARATION = Pattern.compile("(?m)^event (\\S+)\\((.*)\\)$");
+  private static final Pattern DECLARATION = Pattern.compile("(?m)^event (\\S+)\\(([^)]*)\\)");
 
   private static final String PAYMENT_EVENTS =
       """
@@ -99,15 +113,17 @@ public final class TenantRules {
   private int limit = 8;
   private int named;
 
-  TenantRules(
-      String tenant, RandomGenerator random, boolean mayBeRandom, boolean usesWholeLanguage) {
+  TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
     this.random = random;
     this.generator =
-        (random.nextBoolean() || usesWholeLanguage) && mayBeRandom
+        (random.nextBoolean() || language != Language.CORE) && mayBeRandom
             ? new RandomRules(random, TICK_NS)
             : null;
-    if (generator != null && usesWholeLanguage) {
+    if (generator != null && language == Language.WITH_LOOKUPS) {
+      (random.nextBoolean() ? generator : generator.withWholeLanguage().withoutConditions())
+          .withLookups();
+    } else if (generator != null && language == Language.WITH_WINDOWS) {
       // The witness must see every event.
       (random.nextBoolean() ? generator.withManyWindows() : generator.withWholeLanguage())
           .withoutConditions();

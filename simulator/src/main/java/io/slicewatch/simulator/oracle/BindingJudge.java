@@ -180,7 +180,9 @@ final class BindingJudge {
     long doubtedNs = Math.min(lateNs, gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
-      if (version.knowsItsPast) {
+      // The slice has the matches of a rule that has seen every event, which a fresh one has not.
+      if (version.knowsItsPast
+          && (version.rule.lookups().isEmpty() || version.fromNs == Long.MIN_VALUE)) {
         long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();

@@ -3,6 +3,7 @@ package io.slicewatch.simulator.oracle;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
@@ -23,6 +24,7 @@ final class RuleHistory {
   /** One text of a rule, for as long as it was in force. */
   static final class Version {
     final Rule rule;
+    final RuleSet file;
     final long fromNs;
     final boolean knowsItsPast;
 
@@ -36,7 +38,8 @@ final class RuleHistory {
 
     private final List<Successor> successors = new ArrayList<>();
 
-    private Version(Rule rule, long fromNs, boolean knowsItsPast) {
+    private Version(Rule rule, RuleSet file, long fromNs, boolean knowsItsPast) {
+      this.file = file;
       this.rule = rule;
       this.fromNs = fromNs;
       this.knowsItsPast = knowsItsPast;
@@ -70,7 +73,8 @@ final class RuleHistory {
         RuleSet rules =
             RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
         rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory()));
-        histories.forEach((name, history) -> history.follow(change, rules.rule(name).orElse(null)));
+        histories.forEach(
+            (name, history) -> history.follow(change, rules, rules.rule(name).orElse(null)));
       }
     }
     return histories;
@@ -81,7 +85,7 @@ final class RuleHistory {
     return versions.stream()
         .anyMatch(version ->
             version.readsTime()
-                || !version.rule.windows().isEmpty()
+                || version.rule.hasWindowsOrLookups()
                 || version.rule.states().stream()
                     .anyMatch(state -> state.deadline() instanceof Deadline.At));
   }
@@ -100,11 +104,12 @@ final class RuleHistory {
     List<Finding> findings = new ArrayList<>();
     for (Version version : versions) {
       Interpreter interpreter = version.withEdits(new Interpreter(version.rule));
-      for (TraceEvent event : trace) {
-        if (event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast)) {
-          interpreter.apply(event);
-        }
-      }
+      List<TraceEvent> seen =
+          trace.stream()
+              .filter(event ->
+                  event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast))
+              .toList();
+      LookupValues.addTo(seen, version.file).forEach(interpreter::apply);
       interpreter.advance(untilNs);
       interpreter.findings().stream()
           .filter(finding -> finding.timeNs() < version.removedNs && finding.timeNs() <= untilNs)
@@ -114,7 +119,7 @@ final class RuleHistory {
     return findings;
   }
 
-  private void follow(Change change, @Nullable Rule rule) {
+  private void follow(Change change, RuleSet file, @Nullable Rule rule) {
     long fromNs = change.number() == 0 ? Long.MIN_VALUE : change.effectiveNs();
     Version last = versions.isEmpty() ? null : versions.getLast();
     if (rule != null
@@ -136,7 +141,7 @@ final class RuleHistory {
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
     }
     if (rule != null) {
-      versions.add(new Version(rule, fromNs, change.number() == 0 || change.fresh()));
+      versions.add(new Version(rule, file, fromNs, change.number() == 0 || change.fresh()));
     }
   }
 }

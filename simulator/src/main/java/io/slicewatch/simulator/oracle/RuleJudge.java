@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,6 +48,8 @@ final class RuleJudge {
   private final List<Verdict> gapReports;
   private final long untilNs;
   private final TimeScale scale;
+  private final List<Lookup> lookups;
+  private final List<Verdict> openMatches;
   private final Set<Trigger> triggers = new LinkedHashSet<>();
   private final Set<String> types;
   private final Set<String> changingTypes;
@@ -58,12 +63,23 @@ final class RuleJudge {
     this.tenant = tenant;
     this.trace = trace;
     this.history = history;
-    this.verdicts = verdicts.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
-    this.gapReports = verdicts.stream().filter(Verdict::isAboutWholeRule).toList();
+    this.openMatches = verdicts.stream().filter(RuleJudge::tellsOfOpenMatch).toList();
+    List<Verdict> rest =
+        verdicts.stream()
+            .filter(verdict ->
+                !tellsOfOpenMatch(verdict) && !verdict.reason().startsWith(Lookups.NO_MATCH))
+            .toList();
+    this.verdicts = rest.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
+    this.gapReports = rest.stream().filter(Verdict::isAboutWholeRule).toList();
+    this.lookups =
+        history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
     this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
-    this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
+    this.types =
+        history.versions().stream()
+            .flatMap(version -> version.rule.eventNames().stream())
+            .collect(Collectors.toSet());
     Stream<Trigger> feeding =
         triggers.stream()
             .filter(trigger ->
@@ -77,15 +93,23 @@ final class RuleJudge {
     this.changingTypes =
         Stream.concat(feeding, writing).map(Trigger::event).collect(Collectors.toSet());
     this.events =
-        trace.events().stream().filter(event -> types.contains(event.emission().type())).toList();
+        TrueEvent.joined(
+            trace.events().stream()
+                .filter(event -> types.contains(event.emission().type()))
+                .toList(),
+            history.versions().getFirst().file);
     for (int i = 0; i < events.size(); i++) {
       TraceEvent event = events.get(i).at(0);
       for (Trigger trigger : triggers) {
-        if (trigger.event().equals(event.type())) {
+        if (events.get(i).reaches(trigger)) {
           indexes.computeIfAbsent(event.binding(trigger), _ -> new ArrayList<>()).add(i);
         }
       }
     }
+  }
+
+  private static boolean tellsOfOpenMatch(Verdict verdict) {
+    return !verdict.suspect() && verdict.reason().startsWith(Lookups.UNSURE);
   }
 
   Tally judge() {
@@ -108,6 +132,11 @@ final class RuleJudge {
     bindings.addAll(reported.keySet());
     boolean mayDoubtDates =
         tenant.history().hadWrongNodeClocks() && history.computesDeadlinesOrReadsTime();
+    List<UnsureMatches> unsure =
+        history.versions().stream().map(version -> new UnsureMatches(version, events)).toList();
+    ToLongFunction<Map<String, String>> unsureNs =
+        binding -> unsure.stream().mapToLong(each -> each.firstNs(binding)).min().orElseThrow();
+    checkOpenMatches(unsureNs, gaps);
     Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
@@ -119,7 +148,12 @@ final class RuleJudge {
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals(firstChangeNs(partlyLate(slice, gapReports)));
       List<TrueEvent> late = partlyLate(slice, own);
-      judge.checkConclusive(history, untilNs, mayDoubtDates, firstChangeNs(late), late);
+      judge.checkConclusive(
+          history,
+          untilNs,
+          mayDoubtDates,
+          Math.min(firstChangeNs(late), unsureNs.applyAsLong(binding)),
+          late);
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -169,10 +203,43 @@ final class RuleJudge {
             .min()
             .orElse(Long.MAX_VALUE);
     long massLossNs = massLossNs();
+    if (!lookups.isEmpty()) {
+      // A late event that a look-up needs is a gap with unknown keys, and a plain suspect is
+      // enough.
+      long firstNs = Math.min(Math.min(massLossNs, firstLossOfLookupsNs()), firstGapNs(_ -> true));
+      return new BindingJudge.Gaps(Math.min(pastNs, firstNs), firstNs, firstNs);
+    }
     return new BindingJudge.Gaps(
         Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
         Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
         firstGapNs(gap -> gap.cause() != Cause.SILENCE));
+  }
+
+  /** The whole second of a late event counts as its gap. */
+  private long firstLossOfLookupsNs() {
+    return events.stream()
+        .filter(event -> !event.isAccepted() || tenant.history().mayBeLost(event.emission()))
+        .filter(event ->
+            lookups.stream()
+                .anyMatch(lookup ->
+                    List.of(lookup.event(), lookup.origin()).contains(event.emission().type())))
+        .mapToLong(event -> event.earliestNs() - 2 * COVER_NS)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A binding's first report of an open match needs a race, a loss or a gap. */
+  private void checkOpenMatches(
+      ToLongFunction<Map<String, String>> unsureNs, BindingJudge.Gaps gaps) {
+    Set<Map<String, String>> seen = new LinkedHashSet<>();
+    for (Verdict report :
+        openMatches.stream().sorted(Comparator.comparingLong(Verdict::timeNs)).toList()) {
+      Invariant.NO_NEEDLESS_DOUBT.require(
+          !seen.add(report.binding())
+              || Math.min(unsureNs.applyAsLong(report.binding()), gaps.anyFromNs())
+                  <= scale.toTrueTime(report.timeNs()) + COVER_NS,
+          () -> "nothing allows " + report.toJson());
+    }
   }
 
   private long massLossNs() {

@@ -95,8 +95,7 @@ final class UnsureWindows {
   }
 
   private boolean reaches(TrueEvent event, Trigger trigger) {
-    return trigger.event().equals(event.emission().type())
-        && event.at(0).binding(trigger).equals(binding);
+    return event.reaches(trigger) && event.at(0).binding(trigger).equals(binding);
   }
 
   /** In each state, an event's lines from the first that reads a window on. */

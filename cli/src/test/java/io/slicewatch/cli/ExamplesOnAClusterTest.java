@@ -1,0 +1,122 @@
+package io.slicewatch.cli;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.EventSchema.Field;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.slicewatch;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Every example, on a random trace, in a cluster that loses a node and in {@code check}. */
+class ExamplesOnAClusterTest {
+  private static final int EVENTS = 12_000;
+  private static final Duration LENGTH = Duration.ofSeconds(6);
+  private static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
+  private static final Pattern DECLARED = Pattern.compile("(?m)^(?:event|rule) (\\w+)");
+  private static final Pattern WAIT = Pattern.compile("\\b(after|within|any|for|every) (\\d+)([smhd])\\b");
+
+  @Test
+  void theVerdictsAreTheSame() throws IOException {
+    try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3))) {
+      String text = allExamples();
+      RuleSet compiled = RuleSet.compile(text);
+      String rules = Files.writeString(scratch.folder().resolve("all.rules"), text).toString();
+      String trace = Files.write(scratch.folder().resolve("all.jsonl"), trace(compiled, 0)).toString();
+      List<String> endpoints = scratch.cluster().endpoints();
+      ClusterClient client = new ClusterClient(endpoints.subList(1, 3), null);
+      client.applyRules(Map.of("all.rules", text), true, false);
+
+      CompletableFuture<String> sent = CompletableFuture.supplyAsync(() -> slicewatch("send", trace, "--live", "--cluster", String.join(",", endpoints)).outIfOk());
+      eventually(() -> Processes.verdicts(client, ""), found -> !found.isEmpty());
+      Children.kill(scratch.cluster().processes().getFirst());
+      long shiftNs = JsonMapper.shared().readTree(sent.join()).path("shift_ns").asLong();
+
+      Instant end = START.plus(LENGTH).plusNanos(shiftNs);
+      Files.write(Path.of(trace), trace(compiled, shiftNs));
+      String checked = slicewatch("check", rules, "--events", trace, "--until", end.toString(), "--json").out();
+      List<String> expected = summaries(checked.lines().map(JsonMapper.shared()::readTree), end);
+      for (Rule rule : compiled.rules()) {
+        if (!rule.lookups().isEmpty()) {
+          assertThat(expected).anyMatch(each -> each.startsWith("violation " + rule.name()));
+        }
+      }
+      assertThat(eventually(() -> summaries(Processes.verdicts(client, "").stream(), end), found -> found.size() >= expected.size())).isEqualTo(expected);
+    }
+  }
+
+  /** The files as one, with no name in two of them, and with no wait of over two seconds. */
+  private static String allExamples() throws IOException {
+    StringBuilder all = new StringBuilder();
+    try (Stream<Path> files = Files.list(Path.of("../examples"))) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".rules")).sorted().toList()) {
+        String text = Files.readString(file);
+        String names = DECLARED.matcher(text).results().map(name -> name.group(1)).collect(Collectors.joining("|"));
+        String prefix = file.getFileName().toString().replace(".rules", "_").replace('-', '_');
+        all.append(text.replaceAll("\\b(" + names + ")\\b", prefix + "$1"));
+      }
+    }
+    return WAIT.matcher(all).replaceAll(wait -> {
+      double seconds = Long.parseLong(wait.group(2)) * (RuleText.unitNs(wait.group(3)) / 1e9);
+      return wait.group(1) + " " + Math.round(100 * Math.log1p(seconds)) + "ms";
+    });
+  }
+
+  
+
+  private static List<String> trace(RuleSet rules, long shiftNs) {
+    SplittableRandom random = new SplittableRandom(1);
+    List<EventDeclaration> types = List.copyOf(rules.declarations().values());
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < EVENTS; i++) {
+      EventDeclaration type = types.get(random.nextInt(types.size()));
+      Map<String, Object> line = new LinkedHashMap<>();
+      line.put("event", type.name());
+      line.put("source", "s" + random.nextInt(3));
+      line.put("time", START.plusNanos(shiftNs + LENGTH.toNanos() * i / EVENTS).toString());
+      for (Field field : type.schema().declaredFields()) {
+        Object value =
+            switch (field.type()) {
+              case KEY -> "k" + random.nextInt(12);
+              case TEXT -> List.of("R01", "R10", "x -urlcache y").get(random.nextInt(3));
+              case INT, DECIMAL -> random.nextInt(1 << random.nextInt(1, 13));
+              case BOOL -> random.nextBoolean();
+            };
+        if (type.sums().contains(field.name())) {
+          line.put("legs", List.of(Map.of("amount", value)));
+        } else {
+          line.put(field.name(), value);
+        }
+      }
+      lines.add(JsonMapper.shared().writeValueAsString(line));
+    }
+    return lines;
+  }
+
+  private static List<String> summaries(Stream<JsonNode> verdicts, Instant end) {
+    return verdicts
+        .filter(verdict -> !Instant.parse(verdict.path("time").asString()).isAfter(end))
+        .map(verdict -> "%s %s %s %s %s".formatted(verdict.path("verdict").asString(), verdict.path("rule").asString(), verdict.path("binding"), verdict.path("time"), verdict.path("message")))
+        .sorted()
+        .toList();
+  }
+}
