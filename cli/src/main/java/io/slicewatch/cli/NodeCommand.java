@@ -3,6 +3,7 @@ package io.slicewatch.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
@@ -312,6 +313,8 @@ final class NodeCommand implements Callable<Integer> {
                 self.cores(),
                 "memory_bytes",
                 self.memoryBytes()));
+    request.put("lowest_level", Release.lowestLevel());
+    request.put("highest_level", Release.highestLevel());
     if (expected != null) {
       request.put("cluster", HexFormat.of().toHexDigits(expected));
     }

@@ -1,29 +1,29 @@
 package io.slicewatch.cli;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
-import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.wire.EventSchema.Field;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.EventSchema.Field;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,7 +33,8 @@ class ExamplesOnAClusterTest {
   private static final Duration LENGTH = Duration.ofSeconds(6);
   private static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
   private static final Pattern DECLARED = Pattern.compile("(?m)^(?:event|rule) (\\w+)");
-  private static final Pattern WAIT = Pattern.compile("\\b(after|within|any|for|every) (\\d+)([smhd])\\b");
+  private static final Pattern WAIT =
+      Pattern.compile("\\b(after|within|any|for|every) (\\d+)([smhd])\\b");
 
   @Test
   void theVerdictsAreTheSame() throws IOException {
@@ -41,26 +42,35 @@ class ExamplesOnAClusterTest {
       String text = allExamples();
       RuleSet compiled = RuleSet.compile(text);
       String rules = Files.writeString(scratch.folder().resolve("all.rules"), text).toString();
-      String trace = Files.write(scratch.folder().resolve("all.jsonl"), trace(compiled, 0)).toString();
+      String trace =
+          Files.write(scratch.folder().resolve("all.jsonl"), trace(compiled, 0)).toString();
       List<String> endpoints = scratch.cluster().endpoints();
       ClusterClient client = new ClusterClient(endpoints.subList(1, 3), null);
       client.applyRules(Map.of("all.rules", text), true, false);
 
-      CompletableFuture<String> sent = CompletableFuture.supplyAsync(() -> slicewatch("send", trace, "--live", "--cluster", String.join(",", endpoints)).outIfOk());
+      CompletableFuture<String> sent =
+          CompletableFuture.supplyAsync(() ->
+              slicewatch("send", trace, "--live", "--cluster", String.join(",", endpoints))
+                  .outIfOk());
       eventually(() -> Processes.verdicts(client, ""), found -> !found.isEmpty());
       Children.kill(scratch.cluster().processes().getFirst());
       long shiftNs = JsonMapper.shared().readTree(sent.join()).path("shift_ns").asLong();
 
       Instant end = START.plus(LENGTH).plusNanos(shiftNs);
       Files.write(Path.of(trace), trace(compiled, shiftNs));
-      String checked = slicewatch("check", rules, "--events", trace, "--until", end.toString(), "--json").out();
+      String checked =
+          slicewatch("check", rules, "--events", trace, "--until", end.toString(), "--json").out();
       List<String> expected = summaries(checked.lines().map(JsonMapper.shared()::readTree), end);
       for (Rule rule : compiled.rules()) {
         if (!rule.lookups().isEmpty()) {
           assertThat(expected).anyMatch(each -> each.startsWith("violation " + rule.name()));
         }
       }
-      assertThat(eventually(() -> summaries(Processes.verdicts(client, "").stream(), end), found -> found.size() >= expected.size())).isEqualTo(expected);
+      assertThat(
+              eventually(
+                  () -> summaries(Processes.verdicts(client, "").stream(), end),
+                  found -> found.size() >= expected.size()))
+          .isEqualTo(expected);
     }
   }
 
@@ -70,18 +80,22 @@ class ExamplesOnAClusterTest {
     try (Stream<Path> files = Files.list(Path.of("../examples"))) {
       for (Path file : files.filter(each -> each.toString().endsWith(".rules")).sorted().toList()) {
         String text = Files.readString(file);
-        String names = DECLARED.matcher(text).results().map(name -> name.group(1)).collect(Collectors.joining("|"));
+        String names =
+            DECLARED
+                .matcher(text)
+                .results()
+                .map(name -> name.group(1))
+                .collect(Collectors.joining("|"));
         String prefix = file.getFileName().toString().replace(".rules", "_").replace('-', '_');
         all.append(text.replaceAll("\\b(" + names + ")\\b", prefix + "$1"));
       }
     }
-    return WAIT.matcher(all).replaceAll(wait -> {
-      double seconds = Long.parseLong(wait.group(2)) * (RuleText.unitNs(wait.group(3)) / 1e9);
-      return wait.group(1) + " " + Math.round(100 * Math.log1p(seconds)) + "ms";
-    });
+    return WAIT.matcher(all)
+        .replaceAll(wait -> {
+          double seconds = Long.parseLong(wait.group(2)) * (RuleText.unitNs(wait.group(3)) / 1e9);
+          return wait.group(1) + " " + Math.round(100 * Math.log1p(seconds)) + "ms";
+        });
   }
-
-  
 
   private static List<String> trace(RuleSet rules, long shiftNs) {
     SplittableRandom random = new SplittableRandom(1);
@@ -115,7 +129,14 @@ class ExamplesOnAClusterTest {
   private static List<String> summaries(Stream<JsonNode> verdicts, Instant end) {
     return verdicts
         .filter(verdict -> !Instant.parse(verdict.path("time").asString()).isAfter(end))
-        .map(verdict -> "%s %s %s %s %s".formatted(verdict.path("verdict").asString(), verdict.path("rule").asString(), verdict.path("binding"), verdict.path("time"), verdict.path("message")))
+        .map(verdict ->
+            "%s %s %s %s %s"
+                .formatted(
+                    verdict.path("verdict").asString(),
+                    verdict.path("rule").asString(),
+                    verdict.path("binding"),
+                    verdict.path("time"),
+                    verdict.path("message")))
         .sorted()
         .toList();
   }

@@ -6,9 +6,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change of rules or lanes. Every lane logs a marker and reports its time; the controller then
- * fixes {@code effectiveNs}; every lane reports which event types it accepted before that time; and
- * then the change is in force.
+ * A change of rules, lanes or level. Every lane logs a marker and reports its time; the controller
+ * then fixes {@code effectiveNs}; every lane reports which event types it accepted before that
+ * time; and then the change is in force.
  *
  * @param number counts from 0, which is the cluster's founding
  * @param ruleFiles the text of the cluster's rules from this change on, by file name. Of an old
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A
  *     change that an earlier release stored lacks this
+ * @param revision null if the cluster made this change by itself, or an earlier release stored it
+ * @param level the cluster's {@linkplain Release level} from this change on
  */
 public record Change(
     int number,
@@ -38,12 +40,15 @@ public record Change(
     Set<String> typesBefore,
     boolean inForce,
     boolean adjusts,
-    boolean placesByOwnKey) {
+    boolean placesByOwnKey,
+    @Nullable Revision revision,
+    int level) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  /** Earlier releases stored no early stops or suspensions. */
+  /** Earlier releases stored no early stops, suspensions or level. */
   public Change {
+    level = Math.max(level, Release.FIRST_LEVEL);
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
     suspended = Objects.requireNonNullElse(suspended, Map.of());
   }
@@ -68,7 +73,9 @@ public record Change(
         typesBefore,
         inForce,
         true,
-        true);
+        true,
+        null,
+        Release.highestLevel());
   }
 
   /** The size of some rule files. */
@@ -77,6 +84,14 @@ public record Change(
   }
 
   public Change withFiles(Map<String, String> files) {
+    return with(files, revision);
+  }
+
+  public Change with(Revision other) {
+    return with(ruleFiles, other);
+  }
+
+  private Change with(Map<String, String> files, @Nullable Revision newRevision) {
     return new Change(
         number,
         files,
@@ -89,7 +104,9 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey,
+        newRevision,
+        level);
   }
 
   public Change decidedAt(long timeNs) {
@@ -105,7 +122,9 @@ public record Change(
         typesBefore,
         inForce,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey,
+        revision,
+        level);
   }
 
   public Change putInForce(Set<String> types) {
@@ -121,6 +140,8 @@ public record Change(
         types,
         true,
         adjusts,
-        placesByOwnKey);
+        placesByOwnKey,
+        revision,
+        level);
   }
 }

@@ -1,14 +1,9 @@
 package io.slicewatch.engine.races;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.slicewatch.engine.RandomCase;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -16,10 +11,21 @@ import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.wire.Tags;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Takes each looked-up event in turn out of a random trace with exact times. */
 class LookupsPropertyTest {
-  private enum Fate { HIDDEN, LOST, LATE }
+  private enum Fate {
+    HIDDEN,
+    LOST,
+    LATE
+  }
 
   static IntStream seeds() {
     return RandomCase.seedsOfLookups(60);
@@ -54,12 +60,19 @@ class LookupsPropertyTest {
     switch (fate) {
       case HIDDEN -> {
         logged.remove(taken);
-        gaps.add(new GapNotice.Stretch(timeNs, new Gap(1, "gone", List.of(event.type()), timeNs, Gap.Reason.DIED), timeNs));
+        gaps.add(
+            new GapNotice.Stretch(
+                timeNs,
+                new Gap(1, "gone", List.of(event.type()), timeNs, Gap.Reason.DIED),
+                timeNs));
       }
       case LOST -> refusedNs.put(logged.get(taken), timeNs);
       case LATE -> {
         long placeNs = timeNs + given.random.nextInt(1, 20) * given.tickNs;
-        logged.set(taken, new Stamped(TraceEvent.of(event.type(), "late", placeNs, event.fields()), 0, 0, Tags.NONE));
+        logged.set(
+            taken,
+            new Stamped(
+                TraceEvent.of(event.type(), "late", placeNs, event.fields()), 0, 0, Tags.NONE));
         refusedNs.put(logged.get(taken), timeNs);
       }
     }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -85,6 +86,21 @@ public final class RuleCompiler {
 
   private static List<?> lookupWords(EventDecl event) {
     return event.lookups().stream().map(Syntax.LookupDecl::words).toList();
+  }
+
+  /** The names of the events that a file declares, whatever errors it has. */
+  public static List<String> eventsIn(RuleFile file) {
+    return new Parser(file, new Errors())
+        .events.stream().map(event -> event.name().text()).toList();
+  }
+
+  /** The text of a rule, if this file has it. */
+  public static Optional<String> textOfRule(RuleFile file, String name) {
+    return new Parser(file, new Errors())
+        .rules.stream()
+            .filter(rule -> rule.name().text().equals(name))
+            .map(RuleDecl::text)
+            .findFirst();
   }
 
   private void declare(EventDecl event) {
