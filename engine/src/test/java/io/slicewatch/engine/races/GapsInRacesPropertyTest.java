@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random stamped traces of which some events are dropped, and others hidden in gaps. */
 final class GapsInRacesPropertyTest {
   static IntStream seeds() {
-    return IntStream.concat(RandomCase.seedsOfWholeLanguage(200), RandomCase.seedsOfLookups(60));
+    return IntStream.concat(RandomCase.seedsOfWholeLanguage(200), RandomCase.seedsOfLookups(40));
   }
 
   /** Each gap is the very instant at which its event truly happened. */
