@@ -106,8 +106,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public @Nullable KeptBindings kept(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null ? null : tracker.stores.kept();
+    return find(rule) instanceof Tracker tracker ? tracker.stores.kept() : null;
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
@@ -335,18 +334,8 @@ public final class Doubts implements GapHooks {
       @Nullable Route route,
       EventBlock block,
       int event) {
-    boolean isNearGap =
-        ledger.startsAnyAfter(verdict.timeNs())
-            && !ledger
-                .starting(
-                    engine.program().rule(rule),
-                    verdict.timeNs(),
-                    Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS))
-                .isEmpty();
-    if (isNearGap) {
-      reach(engine.program().rule(rule), verdict.timeNs());
-    }
-    RuleVersion version = engine.program().rule(rule);
+    RuleVersion version = engine.program().rule(rule); long latestNs = Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS);
+boolean isNearGap = ledger.startsAnyAfter(verdict.timeNs()) && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty(); if (isNearGap) { reach(version, verdict.timeNs()); }
     Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
@@ -414,10 +403,7 @@ public final class Doubts implements GapHooks {
     return new Rehearsal(
         engine,
         engine.program().rule(rule),
-        () -> {
-          Tracker tracker = find(rule);
-          return tracker == null ? null : tracker.cases;
-        });
+        () -> find(rule) instanceof Tracker found ? found.cases : null);
   }
 
   private @Nullable Tracker find(int rule) {
@@ -542,10 +528,8 @@ public final class Doubts implements GapHooks {
   public Stream<Stretch> gapsKnown(int index, long afterNs) {
     RuleVersion rule = engine.program().rule(index);
     start(rule, rule.fromNs());
-    List<Stretch> ahead =
-        ledger.starting(rule, Math.max(afterNs, Times.plus(rule.fromNs(), -1)), Long.MAX_VALUE);
-    Tracker tracker = find(index);
-    return Stream.concat(tracker == null ? Stream.of() : gapsOf(tracker).stream(), ahead.stream());
+    List<Stretch> had = find(index) instanceof Tracker tracker ? gapsOf(tracker) : List.of();
+return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
   }
 
   @Override
@@ -563,8 +547,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public long digest(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null ? 0 : tracker.digest();
+    return find(rule) instanceof Tracker tracker ? tracker.digest() : 0;
   }
 
   @Override

@@ -91,7 +91,7 @@ final class MatchDoubts {
   /** The gaps that could change a match. Some are placed after the last notice, and lie ahead. */
   private @Nullable List<Stretch> gaps;
 
-  private long noticedNs = NO_TIME;
+  private long noticedNs;
   private long mostEarlyNs;
   private boolean isAnyUnsure;
   private long lastAskedNs = NO_TIME;
@@ -103,7 +103,8 @@ final class MatchDoubts {
     this.engine = engine;
     this.rule = rule;
     this.text = version.written();
-    this.origins = text.lookups().stream().map(Lookup::origin).distinct().toList();
+    this.noticedNs = Times.plus(version.fromNs(), -1);
+ this.origins = text.lookups().stream().map(Lookup::origin).distinct().toList();
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();

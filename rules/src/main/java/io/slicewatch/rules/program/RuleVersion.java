@@ -70,7 +70,7 @@ public final class RuleVersion {
     this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
-    this.eventNames = this.written.triggers().stream().map(Trigger::event).distinct().toList();
+    this.eventNames = written.eventNames();
     this.levels = written.levels();
     this.layout = new Layout(written, history.ownParameter);
     this.variables = new Variables(written.variables());
