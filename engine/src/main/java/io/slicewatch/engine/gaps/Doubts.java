@@ -10,7 +10,6 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -334,8 +333,14 @@ public final class Doubts implements GapHooks {
       @Nullable Route route,
       EventBlock block,
       int event) {
-    RuleVersion version = engine.program().rule(rule); long latestNs = Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS);
-boolean isNearGap = ledger.startsAnyAfter(verdict.timeNs()) && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty(); if (isNearGap) { reach(version, verdict.timeNs()); }
+    RuleVersion version = engine.program().rule(rule);
+    long latestNs = Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS);
+    boolean isNearGap =
+        ledger.startsAnyAfter(verdict.timeNs())
+            && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty();
+    if (isNearGap) {
+      reach(version, verdict.timeNs());
+    }
     Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
@@ -529,7 +534,7 @@ boolean isNearGap = ledger.startsAnyAfter(verdict.timeNs()) && !ledger.starting(
     RuleVersion rule = engine.program().rule(index);
     start(rule, rule.fromNs());
     List<Stretch> had = find(index) instanceof Tracker tracker ? gapsOf(tracker) : List.of();
-return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
+    return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
   }
 
   @Override

@@ -104,7 +104,7 @@ final class MatchDoubts {
     this.rule = rule;
     this.text = version.written();
     this.noticedNs = Times.plus(version.fromNs(), -1);
- this.origins = text.lookups().stream().map(Lookup::origin).distinct().toList();
+    this.origins = text.lookups().stream().map(Lookup::origin).distinct().toList();
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();
