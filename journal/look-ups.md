@@ -27,6 +27,7 @@ The last won. A failure under a mark is a suspect, and is held back by the gap i
 
 - Under a gap, only the stamped match's binding was marked, though a hidden match may have any keys. That gave a false violation. A scenario found it, and random rules did not:
   in most the origin is also a trigger, so its gap causes doubt anyway. `LookupsPropertyTest` now takes each origin in turn out of traces for rules that only look it up.
+- `at most N times` takes any gap to only bring failures forward. A hidden match can take an event away from a key, so that does not hold with look-ups.
 - An event that had only been looked ahead at made its key forget older origins, so twins gave a suspect different reasons.
 - A merge took in the gaps of a shard that had never had the rule's late events, and twins' digests differed.
 

@@ -38,10 +38,7 @@ public interface GapHooks {
    */
   @Nullable KeptBindings kept(int rule);
 
-  /**
-   * A lost or late event touches the engine's range. Earlier timers have fired. Through an input,
-   * it is only reported.
-   */
+  /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */

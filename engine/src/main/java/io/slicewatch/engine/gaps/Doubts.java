@@ -105,7 +105,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public @Nullable KeptBindings kept(int rule) {
-    return find(rule) instanceof Tracker tracker ? tracker.stores.kept() : null;
+    return Optional.ofNullable(find(rule)).map(tracker -> tracker.stores.kept()).orElse(null);
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
@@ -380,8 +380,7 @@ public final class Doubts implements GapHooks {
     started.set(index);
     long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
     long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
-    List<String> types = List.copyOf(rule.eventNames());
-    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.ABANDONED);
+    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, rule.eventNames(), fromNs, Gap.Reason.ABANDONED);
     Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
     Tracker tracker = tracker(rule);
     tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
@@ -408,7 +407,7 @@ public final class Doubts implements GapHooks {
     return new Rehearsal(
         engine,
         engine.program().rule(rule),
-        () -> find(rule) instanceof Tracker found ? found.cases : null);
+        () -> Optional.ofNullable(find(rule)).map(tracker -> tracker.cases).orElse(null));
   }
 
   private @Nullable Tracker find(int rule) {
@@ -533,7 +532,7 @@ public final class Doubts implements GapHooks {
   public Stream<Stretch> gapsKnown(int index, long afterNs) {
     RuleVersion rule = engine.program().rule(index);
     start(rule, rule.fromNs());
-    List<Stretch> had = find(index) instanceof Tracker tracker ? gapsOf(tracker) : List.of();
+    List<Stretch> had = Optional.ofNullable(find(index)).map(Doubts::gapsOf).orElse(List.of());
     return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
   }
 
@@ -552,7 +551,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public long digest(int rule) {
-    return find(rule) instanceof Tracker tracker ? tracker.digest() : 0;
+    return Optional.ofNullable(find(rule)).map(Tracker::digest).orElse(0L);
   }
 
   @Override

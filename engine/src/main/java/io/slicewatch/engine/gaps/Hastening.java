@@ -58,7 +58,7 @@ final class Hastening {
   static long types(RuleShape shape) {
     RuleVersion rule = shape.version;
     if (!shape.isFlat() || rule.rule().isCountingForm()) {
-      return shape.isFlat() ? Cause.ALL_TYPES : 0;
+      return shape.isFlat() && !rule.hasLookups() ? Cause.ALL_TYPES : 0;
     }
     if (rule.variables().count() > 0
         || rule.hasWindowsOrLookups()

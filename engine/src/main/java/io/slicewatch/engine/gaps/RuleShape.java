@@ -485,9 +485,7 @@ public final class RuleShape {
 
   private IntStream triggersWith(Predicate<Line> test) {
     return IntStream.range(0, maskByTrigger.length)
-        .filter(trigger ->
-            IntStream.range(0, version.stateCount())
-                .anyMatch(state -> Arrays.stream(lines(trigger, state)).anyMatch(test)));
+        .filter(trigger -> Arrays.stream(allLines(trigger)).anyMatch(test));
   }
 
   static boolean writes(Line line) {

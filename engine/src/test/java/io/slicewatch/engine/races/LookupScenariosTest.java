@@ -104,6 +104,21 @@ class LookupScenariosTest extends StampedScenarios {
   }
 
   @Test
+  void aHiddenMatchMayHaveSparedAKeyThatIsCounted() {
+    opened(1000, "x", "ann", "s");
+    gap("opened", 2000, 2100);
+    opened(2500, "x", "bob", "t");
+    for (int ms = 3000; ms <= 3200; ms += 100) {
+      used(ms, "y", "t");
+    }
+    for (int ms = 4000; ms <= 4200; ms += 100) {
+      used(ms, "y", "s");
+    }
+    assertThat(failures(EVENTS + "rule r per user { expect used at most 2 times }"))
+        .containsExactly("violation 3200", "suspect 4200");
+  }
+
+  @Test
   void aMissAfterAGapMayHaveBeenAnybodys() {
     gap("opened", 100, 200);
     banned(900, "ann");
