@@ -189,8 +189,7 @@ public final class Doubts implements GapHooks {
       told.clear();
     }
     Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
-      told.add(report);
+    if (!told.contains(report) && !hasHandedOver(rule, drop)) { told.add(report);
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
@@ -448,8 +447,7 @@ public final class Doubts implements GapHooks {
     ledger.write(out);
     out.writeVarint(trackers().size());
     for (Tracker tracker : trackers()) {
-      int rule = tracker.cases.shape().version.index();
-      out.writeVarint(rule);
+      out.writeVarint(tracker.cases.shape().version.index());
       tracker.write(out);
       tracker.cases.lull.write(out);
       tracker.judge.lossTally.write(out);
@@ -469,9 +467,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public void restoreEntries(byte[] piece, LongPredicate isNew) {
-    ByteReader in = new ByteReader(piece, 0, piece.length);
-    int rule = in.readCount();
-    savedTracker(rule).stores.read(in, isIn(engine.range(), rule), isNew);
+    ByteReader in = new ByteReader(piece, 0, piece.length); int rule = in.readCount(); savedTracker(rule).stores.read(in, isIn(engine.range(), rule), isNew);
   }
 
   @Override
@@ -524,8 +520,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public boolean holdsNothing(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
+    return Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
   }
 
   @Override

@@ -21,10 +21,10 @@ public final class TenantRules {
     WITH_LOOKUPS;
 
     /**
-     * Each has a thousand million seeds, so that lower ones give the runs that they always have.
+     * Each has ranges of seeds, so that the others give the runs that they always have.
      */
     public static Language of(long seed) {
-      return seed < 1_000_000_000 ? CORE : seed < 2_000_000_000 ? WITH_WINDOWS : WITH_LOOKUPS;
+      return seed < 1_000_000_000 ? CORE : seed / 1_000_000_000 == 2 ? WITH_LOOKUPS : WITH_WINDOWS;
     }
   }
 
