@@ -189,7 +189,8 @@ public final class Doubts implements GapHooks {
       told.clear();
     }
     Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) { told.add(report);
+    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
+      told.add(report);
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
@@ -467,7 +468,9 @@ public final class Doubts implements GapHooks {
 
   @Override
   public void restoreEntries(byte[] piece, LongPredicate isNew) {
-    ByteReader in = new ByteReader(piece, 0, piece.length); int rule = in.readCount(); savedTracker(rule).stores.read(in, isIn(engine.range(), rule), isNew);
+    ByteReader in = new ByteReader(piece, 0, piece.length);
+    int rule = in.readCount();
+    savedTracker(rule).stores.read(in, isIn(engine.range(), rule), isNew);
   }
 
   @Override
