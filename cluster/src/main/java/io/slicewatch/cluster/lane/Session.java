@@ -141,7 +141,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private boolean passesOver(Source source, DataFrame frame, long nowNs) {
     if (frame.firstSequence() > source.nextSequence) {
       return equals(source.awaitedAgainOn);
-    } else if (frame.isTentative() && frame.firstSequence() + frame.count() >= source.nextSequence) {
+    } else if (frame.isTentative()
+        && frame.firstSequence() + frame.count() >= source.nextSequence) {
       ClockReading arrival = lane.reading(frame.stampNs(), nowNs - client.waitedNs());
       if (!frame.arrivedAsExpected(arrival)) {
         source.awaitedAgainOn = this;

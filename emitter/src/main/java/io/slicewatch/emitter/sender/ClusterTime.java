@@ -131,7 +131,10 @@ public final class ClusterTime {
 
   /** Returns whether a moment is so near to a reading that a promise may rest on it. */
   boolean isFreshAt(long monotonicNs, boolean isTentative) {
-    return measured && !disputed && monotonicNs - history.lastAnsweredNs() <= (isTentative ? FRESH_IF_TENTATIVE_NS : FRESH_NS);
+    return measured
+        && !disputed
+        && monotonicNs - history.lastAnsweredNs()
+            <= (isTentative ? FRESH_IF_TENTATIVE_NS : FRESH_NS);
   }
 
   /** Starts to measure anew, if the readings are so old that they would only widen bounds. */

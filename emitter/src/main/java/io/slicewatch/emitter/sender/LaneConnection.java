@@ -270,8 +270,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void doubtPrimary() {
-    if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS
-        || !standby.awaitTakeOver()) {
+    if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
   }

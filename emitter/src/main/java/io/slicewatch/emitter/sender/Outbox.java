@@ -205,8 +205,7 @@ final class Outbox {
     }
     sentSequence = Math.max(sentSequence, next.sequence());
     return isTentative
-        ? frame.expectArrival(
-            end, sealer.earliestArrivalNs(sendingNs), latestArrivalNs)
+        ? frame.expectArrival(end, sealer.earliestArrivalNs(sendingNs), latestArrivalNs)
         : end;
   }
 

@@ -81,7 +81,10 @@ final class Sealer {
 
   /** Returns whether the last reading is good enough for a tentative frame at this moment. */
   boolean canSealTentatively(long sendingNs) {
-    return !adopted && !clock.isProvisional() && time.isFreshAt(sendingNs, true) && !history.hasSlewed();
+    return !adopted
+        && !clock.isProvisional()
+        && time.isFreshAt(sendingNs, true)
+        && !history.hasSlewed();
   }
 
   /**

@@ -459,7 +459,9 @@ public final class Session extends Party {
       onWelcome(welcome);
     } else if (reply instanceof Reply.Backpressure backpressure && state == State.OPEN) {
       onBackpressure(backpressure);
-    } else if (reply instanceof Reply.SendAgain again && state == State.OPEN && connection != null) {
+    } else if (reply instanceof Reply.SendAgain again
+        && state == State.OPEN
+        && connection != null) {
       sendAgain(connection, again.fromSequence());
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
