@@ -111,10 +111,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     }
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
-    sendCredit(nowNs);
+    boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
-    if (isAnswered) {
+    if (isAnswered || (hasWritten && hasUnaskedAck())) {
       lane.countReply();
       sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
     }
@@ -214,7 +214,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     source.handle = hello.handle();
     source.greetedNs = nowNs;
     takesCredit = !hello.v2();
-    sendCredit(nowNs);
+    var _ = sendCredit(nowNs, true);
     long next = source.nextSequence;
     long refused = source.refused;
     long floorNs = lane.floorNs(source);
@@ -268,14 +268,18 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     }
   }
 
-  private void sendCredit(long nowNs) {
+  /** Returns whether it sent any. A rise can wait until the source is about to need it. */
+  private boolean sendCredit(long nowNs, boolean isWanted) {
     long newNs = lane.creditNs(nowNs);
-    boolean isDue = newNs < creditNs || nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
-    if (takesCredit && newNs != creditNs && isDue) {
-      creditNs = newNs;
-      creditSentNs = nowNs;
-      client.send(new Reply.Credit(newNs).encode());
+    boolean runsOut = newNs > nowNs && creditNs < nowNs + periodNs + NS_BETWEEN_CREDITS;
+    boolean mayRise = (isWanted || runsOut) && nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
+    if (!takesCredit || newNs == creditNs || (newNs > creditNs && !mayRise)) {
+      return false;
     }
+    creditNs = newNs;
+    creditSentNs = nowNs;
+    client.send(new Reply.Credit(newNs).encode());
+    return true;
   }
 
   private void sendRefusal() {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * owner goes on, so a lane that loses its backup keeps its connections.
  */
 final class Primary extends Replica implements Log {
-  /** A failover replays at most about this much. */
-  private static final long HEAD_EVERY_BYTES = 16 << 20;
+  /** A restart replays at most about this much. */
+  private static final long HEAD_EVERY_BYTES = 64 << 20;
 
   private static final int HEAD_EVERY_ENTRIES = 128;
   private static final int RESEND_EVERY_TICKS = 3;

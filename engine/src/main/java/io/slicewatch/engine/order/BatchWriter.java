@@ -15,8 +15,8 @@ final class BatchWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int TYPICAL_COLUMN_BYTES = 12;
 
-  /** A row up to this long is copied as whole words, with what follows it. */
-  private static final int SHORT_ROW_BYTES = 5 * Long.BYTES;
+  /** A row up to this long is copied with what follows it, since lengths cannot be predicted. */
+  private static final int SHORT_ROW_BYTES = 7 * Long.BYTES;
 
   // The words of an event. All but the row's start are also the indexes of their columns.
   private static final int SEQUENCE = 1;
@@ -243,17 +243,18 @@ final class BatchWriter {
   }
 
   private int copyRows(byte[] into, int offset) {
+    // The last row needs something to follow it too.
+    rows.truncate(rows.skip(SHORT_ROW_BYTES));
     byte[] from = rows.array();
     long[] kinds = columns[KIND].values;
     int at = offset;
     for (int i = 0; i < sorted.size(); i++) {
       int start = rowStarts[i];
       int length = EventHead.length(kinds[i], typeBits);
-      if (length <= SHORT_ROW_BYTES && start <= from.length - SHORT_ROW_BYTES) {
-        for (int word = 0; word < SHORT_ROW_BYTES; word += Long.BYTES) {
-          LONG.set(into, at + word, (long) LONG.get(from, start + word));
-        }
-      } else {
+      for (int word = 0; word < SHORT_ROW_BYTES; word += Long.BYTES) {
+        LONG.set(into, at + word, (long) LONG.get(from, start + word));
+      }
+      if (length > SHORT_ROW_BYTES) {
         System.arraycopy(from, start, into, at, length);
       }
       at += length;

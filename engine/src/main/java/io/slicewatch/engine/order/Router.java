@@ -52,6 +52,12 @@ public final class Router {
   private final ByteWriter newNames = new ByteWriter(0);
   private final BitSet passing = new BitSet();
 
+  // The sources of all that has been routed. An inbox that knows them all needs no names.
+  private final BitSet sources = new BitSet();
+  private final BitSet unknown = new BitSet();
+  private boolean hasPassing;
+  private int lastSource = -1;
+
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
     this.names = names;
@@ -125,8 +131,20 @@ public final class Router {
       }
     }
     if (wanted) {
+      if (source != lastSource) {
+        noteSource(source);
+      }
       writer.add(
           type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
+    }
+  }
+
+  private void noteSource(int source) {
+    lastSource = source;
+    if (source >= SourceNames.FIRST_PASSING) {
+      hasPassing = true;
+    } else {
+      sources.set(source);
     }
   }
 
@@ -213,6 +231,12 @@ public final class Router {
   }
 
   private void nameSources(int events, BitSet known, List<BitSet> told) {
+    unknown.clear();
+    unknown.or(sources);
+    unknown.andNot(known);
+    if (unknown.isEmpty() && !hasPassing) {
+      return;
+    }
     for (int i = 0; i < events; i++) {
       int source = writer.pickedSource(i);
       if (source >= SourceNames.FIRST_PASSING) {
@@ -227,6 +251,9 @@ public final class Router {
   /** Forgets what has been routed. */
   public void clear() {
     writer.clear();
+    sources.clear();
+    hasPassing = false;
+    lastSource = -1;
     notices.clear();
     for (Selection selection : selections) {
       selection.size = 0;

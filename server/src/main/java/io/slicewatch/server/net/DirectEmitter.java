@@ -42,6 +42,10 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
 
   private final Channel channel;
   private final Socket socket;
+
+  /** The socket's number, which spares each read a cache miss. */
+  private final int descriptor;
+
   private final @Nullable TlsRecords tls;
   private @Nullable IoRegistration registration;
   private @Nullable ByteBuf unwritten;
@@ -56,7 +60,8 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
       @Nullable TlsRecords tls) {
     super(listening, token);
     this.channel = channel;
-    this.socket = new Socket(channel.fd().intValue());
+    this.descriptor = channel.fd().intValue();
+    this.socket = new Socket(descriptor);
     this.tls = tls;
   }
 
@@ -130,7 +135,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
       }
       for (int reads = 0; reads < MAX_READS && !aborted && !closeWhenWritten; reads++) {
         ByteBuf in = loop.readBuffer();
-        int count = loop.timedReads().read(socket.intValue(), in);
+        int count = loop.timedReads().read(descriptor, in);
         if (count < 0) {
           abort();
           return;
