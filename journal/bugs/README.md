@@ -370,12 +370,15 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N760](N760-replaced-versions-fill-the-heap.md) | fixed | edits still ran a node out of heap while replaced versions could not retire |
 | [N800](N800-backpressure-inherited-as-silence.md) | fixed | a restarted bridge inherited backpressure as silence |
 | [N810](N810-an-excused-seed-skips-its-checks.md) | fixed | a seed that was excused from one invariant was checked for no later one |
-| [N811](N811-violation-and-suspect-at-a-gaps-end.md) | open | a step at the very end of a `clock` gap is both a violation and a suspect |
+| [N811](N811-violation-and-suspect-at-a-gaps-end.md) | fixed | a step at the very end of a `clock` gap is both a violation and a suspect |
 | [N825](N825-replaced-text-drops-held-back.md) | fixed | after a long outage, a replaced text stopped and dropped the violations that it held back |
 | [N790](N790-a-slow-reading-of-the-uptime.md) | fixed | a slow reading of the uptime made a restart a needless gap |
 | [N791](N791-a-stop-during-a-reading.md) | fixed | a short stop during a reading of the clock gave false violations |
-| [N835](N835-time-set-with-a-wide-error.md) | open | after an outage the cluster's time had an error of 5 s, and a healthy source got a `clock` gap |
+| [N835](N835-time-set-with-a-wide-error.md) | fixed | after an outage the cluster's time had an error of 5 s, and a healthy source got a `clock` gap |
 | [N855](N855-expired-mark-makes-a-mark.md) | fixed | an expired mark made a new one in some twins only |
-| [N856](N856-drop-that-must-overflow.md) | open | a dropped event that would have started an instance only by overflowing does not name its key |
-| [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | open | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
-| [N951](N951-an-idle-nodes-failure-withdraws.md) | open | the failure or restart of a node that has had no post withdraws true violations |
+| [N856](N856-drop-that-must-overflow.md) | fixed | a dropped event that would have started an instance only by overflowing does not name its key |
+| [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | fixed | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
+| [N951](N951-an-idle-nodes-failure-withdraws.md) | fixed | the failure or restart of a node that has had no post withdraws true violations |
+| [N1040](N1040-a-stalled-reading-counts-as-a-retry.md) | fixed | a reading that the same stall had held up counted as a retry |
+| [N1080](N1080-many-parents-stop-a-rule.md) | fixed | with events of over 64 parents in one pass, a rule could stay at its cut for ever |
+| [N1081](N1081-slow-commits-stop-the-frontier.md) | fixed | with commits over a second apart, a lane's frontier could stand still |
