@@ -84,8 +84,6 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
-  private Overlaps overlaps = new Overlaps();
-  private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
 
   /** The rules that may have kept bindings. */
@@ -103,6 +101,7 @@ public final class Races implements Lookahead, VerdictSink {
   private @Nullable KeyChains chains;
   private ChainKinds kinds = new ChainKinds(this::ofRule);
   private boolean hasSeenErrors;
+  private int mostRacers;
   private @Nullable VerdictId lastRacedSuspect;
   private Runnable whenApplied = () -> {};
 
@@ -128,11 +127,8 @@ public final class Races implements Lookahead, VerdictSink {
     long cutNs = engine.cutNs(rule);
     adjourned.remove(rule);
     tidy(races, cutNs);
-    AtomicBoolean mayRace =
-        new AtomicBoolean(
-            !races.isEmpty()
-                || races.storedTimes().isNeeded()
-                || races.commutation().isSteeredByTime());
+    boolean usesTime = races.storedTimes().isNeeded() || races.commutation().isSteeredByTime();
+    AtomicBoolean mayRace = new AtomicBoolean(!races.isEmpty() || usesTime);
     engine.scanDue(
         rule,
         cutNs,
@@ -152,6 +148,7 @@ public final class Races implements Lookahead, VerdictSink {
     }
     chains = chains != null ? chains : new KeyChains(new KeyLinks(engine));
     chains.link(around);
+    mostRacers = Math.max(mostRacers, around.size());
     Slices slices = new Slices(chains, engine.program(), engine.sources());
     RaceSearch search =
         new RaceSearch(engine, slices, rules, this::ofRule, new Stretch(cutNs, stopNs, horizonNs));
@@ -172,8 +169,8 @@ public final class Races implements Lookahead, VerdictSink {
               || races.commutation().isSteeredByTime()
               || races.storedTimes().decidesDeadlines());
     }
-    search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
-    search.searchEvents(overlaps, kinds, shortestTimerNs);
+    search.searchDeadlines(races -> worstErrorNs(races.oldestStartNs(cutNs)));
+    search.searchEvents(kinds, shortestTimerNs);
     search.searchRaced(doubting);
     long untilNs = replay(search, slices, rules, new Stretch(cutNs, search.untilNs(), horizonNs));
     if (untilNs > cutNs) {
@@ -373,8 +370,6 @@ public final class Races implements Lookahead, VerdictSink {
   public void dropArrays() {
     chains = null;
     kinds = new ChainKinds(this::ofRule);
-    overlaps = new Overlaps();
-    dueKeys = new DueKeys();
   }
 
   /** Forgets what the rule's rows have gone past. */
@@ -444,9 +439,12 @@ public final class Races implements Lookahead, VerdictSink {
     return true;
   }
 
-  /**
-   * Hears of a step with large numbers, named as its violation would be, before its row changes.
-   */
+  /** No more events than this race with a step. */
+  public int mostRacers() {
+    return mostRacers;
+  }
+
+  /** Hears of a large step, named as its violation would be, before its row changes. */
   public void weighLargeStep(int rule, Binding binding, VerdictId step, long timeNs) {
     if (hasSeenErrors && rule < judges.length && judges[rule] != null) {
       judges[rule].weighLargeStep(ofRule(rule), binding, step, timeNs);
