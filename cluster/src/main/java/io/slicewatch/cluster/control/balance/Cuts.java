@@ -27,7 +27,7 @@ final class Cuts {
   private static final double STEADY_TOLERANCE = 1.3;
 
   /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
-  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 256;
 
   /** A cut copies every row, so one that will soon be needed is made while there are few. */
   private static final int SECONDS_OF_GROWTH_FORESEEN = 70;
@@ -52,7 +52,7 @@ final class Cuts {
 
   static long mostRows(List<Member> nodes) {
     long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
-    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 16_000_000);
+    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 64_000_000);
   }
 
   /** A range's demand or its rows, whichever is the greater share of what a range may have. */
