@@ -53,6 +53,7 @@ public final class Main {
           SourcesCommand.class,
           GapsCommand.class,
           DestinationsCommand.class,
+          TeamsCommand.class,
           RetentionCommand.class,
           BackupCommands.Save.class,
           BackupCommands.Restore.class,

@@ -2,6 +2,7 @@ package io.slicewatch.traces.ruletest;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -56,6 +57,7 @@ public final class AlertExport {
     Rule rule =
         rules
             .rule(name)
+            .or(() -> rules.rule(TeamNames.shortName(name)))
             .orElseThrow(() -> new IllegalArgumentException("there is no rule '" + name + "'"));
     return new AlertExport(rules, rule).write(verdict);
   }
@@ -84,10 +86,10 @@ public final class AlertExport {
     return "test %s for %s at \"%s\" {\n%s  %s\n}\n"
         .formatted(
             RuleText.quote("alert " + verdict.path("id").asString("")),
-            rule.name(),
+            TeamNames.shortName(rule.name()),
             Instant.EPOCH.plusNanos(startNs),
             steps,
-            ScriptRunner.expect(true, rule.name(), binding, message));
+            ScriptRunner.expect(true, TeamNames.shortName(rule.name()), binding, message));
   }
 
   private long timeNs(JsonNode entry) {
