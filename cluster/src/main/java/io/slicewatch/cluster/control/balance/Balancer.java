@@ -63,9 +63,9 @@ public final class Balancer {
     this.loads = plan.loads;
     this.cost = plan.cost;
     this.budget = plan.budget;
-    this.cuts = new Cuts(plan.nodes, loads);
     this.lanes = new LaneSpreader(plan);
     this.ranges = Range.of(plan.map());
+    this.cuts = new Cuts(plan.nodes, ranges, loads);
     this.leastRanges = Sizing.leastRanges(plan.map());
     this.count = ranges.size();
   }
