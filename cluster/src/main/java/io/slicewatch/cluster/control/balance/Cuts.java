@@ -33,7 +33,12 @@ final class Cuts {
   private static final double STEADY_TOLERANCE = 1.3;
 
   /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
-  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 256;
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
+
+  /** Memory past this counts more, since cutting a large shard costs more than the room is worth. */
+  private static final long SMALL_NODE_BYTES = 8L << 30;
+
+  private static final int WEIGHT_OF_MORE_MEMORY = 3;
 
   /** A cut copies every row, so one that will soon be needed is made while there are few. */
   private static final int SECONDS_OF_GROWTH_FORESEEN = 70;
@@ -62,7 +67,9 @@ final class Cuts {
 
   static long mostRows(List<Member> nodes) {
     long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
-    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 64_000_000);
+    long moreBytes = Math.max(0, memoryBytes - SMALL_NODE_BYTES);
+    long countedBytes = memoryBytes + (WEIGHT_OF_MORE_MEMORY - 1) * moreBytes;
+    return Math.clamp(countedBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 64_000_000);
   }
 
   /** A range's demand or its rows, whichever is the greater share of what a range may have. */

@@ -81,6 +81,9 @@ class BalancerTest {
   @Test
   void shardsThatGrowFastAreSplitAFewAtATimeBeforeTheyAreHalfFull() {
     Model model = new Model(1, 4, 4, 4);
+    for (Member node : model.map.members()) {
+      model.map = model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 4, 8L << 30));
+    }
     for (int second = 0; second < 32; second++) {
       model.spread(ALL, 0, 2e6);
       model.run(1);
