@@ -81,11 +81,9 @@ class BalancerTest {
   @Test
   void shardsThatGrowFastAreSplitAFewAtATimeBeforeTheyAreHalfFull() {
     Model model = new Model(1, 4, 4, 4);
-    for (Member node : model.map.members()) {
-      model.map = model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 4, 8L << 30));
-    }
+    model.bytesARow /= 4;
     for (int second = 0; second < 32; second++) {
-      model.spread(ALL, 0, 2e6);
+      model.spread(ALL, 0, Cuts.mostRows(model.map.members()) / 8.0);
       model.run(1);
       assertThat(Range.of(model.map))
           .filteredOn(range -> !range.leaving().isEmpty())

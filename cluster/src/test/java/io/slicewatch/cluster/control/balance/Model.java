@@ -33,7 +33,6 @@ final class Model {
   static final long HOT_ACCOUNT = 0x5000_0000L << Integer.SIZE;
 
   private static final int SECONDS_TO_LOAD = 3;
-  private static final int BYTES_A_ROW = 70;
   private static final double NOISE = 0.2;
 
   private record Point(double cores, double rows) {}
@@ -41,6 +40,7 @@ final class Model {
   private record Truth(
       double cores, long rows, long rowSplit, long[] positions, double[] coresUpTo) {}
 
+  double bytesARow = 70;
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
   final Map<Integer, Double> slowness = new HashMap<>();
@@ -246,7 +246,7 @@ final class Model {
         cores,
         0,
         truth.rows,
-        truth.rows * BYTES_A_ROW,
+        (long) (truth.rows * bytesARow),
         (long) (1e9 * lagSeconds),
         speed,
         backlogged ? 1 : cores,
