@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,8 @@ public final class Doubts implements GapHooks {
       Tracker tracker = trackerForStretch(rule);
       Interest own =
           tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
-      return own.isIdle() && (isGapComing(rule) || engine.program().rule(rule).hasWindows())
+      return own.isIdle()
+              && (isGapComing(rule) || engine.program().rule(rule).hasWindowsOrLookups())
           ? FAILURES
           : own;
     }
@@ -103,8 +105,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public @Nullable KeptBindings kept(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null ? null : tracker.stores.kept();
+    return Optional.ofNullable(find(rule)).map(tracker -> tracker.stores.kept()).orElse(null);
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
@@ -181,12 +182,27 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
+    if (!route.isInput()) {
+      take(tracker, dropped, drop);
+    }
+    if (told.size() == REMEMBERED_REPORTS) {
+      told.clear();
+    }
+    Told report = new Told(rule.index(), drop.gapId());
+    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
+      told.add(report);
+      Stretch second = Drops.wholeSecond(drop, List.of());
+      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
+    }
+  }
+
+  private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
     tracker.cases.lull.refused(dropped);
-    boolean isWriter = tracker.cases.shape().isWriter(route.trigger());
+    boolean isWriter = tracker.cases.shape().isWriter(dropped.route().trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       // A source that was waited for had promised that nothing happened before its gap.
       boolean wasAwaited =
-          block.flags(event) == EventBlock.REFUSED_IN_TIME
+          dropped.block().flags(dropped.index()) == EventBlock.REFUSED_IN_TIME
               || tracker.cases.timeline.isInSilenceOfItsSource(drop);
       if (isWriter && !wasAwaited && tracker.isSurprisedBy(Drops.within(dropped, drop))) {
         herald.tell(dropped, drop, tracker.cases.timeline);
@@ -197,15 +213,6 @@ public final class Doubts implements GapHooks {
     }
     if (isWriter) {
       herald.dropped(dropped, drop);
-    }
-    if (told.size() == REMEMBERED_REPORTS) {
-      told.clear();
-    }
-    Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
-      told.add(report);
-      Stretch second = Drops.wholeSecond(drop, List.of());
-      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
   }
 
@@ -253,7 +260,9 @@ public final class Doubts implements GapHooks {
       herald.tell(rule, stretch, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
-        && (engine.range().contains(0) || gap.isLocal() || gap.reason() == Gap.Reason.FORGOTTEN)
+        && (engine.range().contains(rule.layout().basePosition())
+            || gap.isLocal()
+            || gap.reason() == Gap.Reason.FORGOTTEN)
         && !hasHandedOver(rule, news)) {
       tracker.judge.gap(stretch, stretch.atNs());
     }
@@ -324,19 +333,15 @@ public final class Doubts implements GapHooks {
       @Nullable Route route,
       EventBlock block,
       int event) {
+    RuleVersion version = engine.program().rule(rule);
+    long latestNs = Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS);
     boolean isNearGap =
         ledger.startsAnyAfter(verdict.timeNs())
-            && !ledger
-                .starting(
-                    engine.program().rule(rule),
-                    verdict.timeNs(),
-                    Value.later(verdict.timeNs(), Edges.MOST_OVERHANG_NS))
-                .isEmpty();
+            && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty();
     if (isNearGap) {
-      reach(engine.program().rule(rule), verdict.timeNs());
+      reach(version, verdict.timeNs());
     }
-    RuleVersion version = engine.program().rule(rule);
-    Tracker tracker = isNearGap || version.hasWindows() ? tracker(version) : find(rule);
+    Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
           binding,
@@ -375,8 +380,7 @@ public final class Doubts implements GapHooks {
     started.set(index);
     long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
     long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
-    List<String> types = List.copyOf(rule.eventNames());
-    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.ABANDONED);
+    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, rule.eventNames(), fromNs, Gap.Reason.ABANDONED);
     Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
     Tracker tracker = tracker(rule);
     tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
@@ -403,10 +407,7 @@ public final class Doubts implements GapHooks {
     return new Rehearsal(
         engine,
         engine.program().rule(rule),
-        () -> {
-          Tracker tracker = find(rule);
-          return tracker == null ? null : tracker.cases;
-        });
+        () -> Optional.ofNullable(find(rule)).map(tracker -> tracker.cases).orElse(null));
   }
 
   private @Nullable Tracker find(int rule) {
@@ -447,8 +448,7 @@ public final class Doubts implements GapHooks {
     ledger.write(out);
     out.writeVarint(trackers().size());
     for (Tracker tracker : trackers()) {
-      int rule = tracker.cases.shape().version.index();
-      out.writeVarint(rule);
+      out.writeVarint(tracker.cases.shape().version.index());
       tracker.write(out);
       tracker.cases.lull.write(out);
       tracker.judge.lossTally.write(out);
@@ -479,7 +479,7 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void restore(byte[] saved) {
+  public void restore(byte[] saved, PositionRange from) {
     ByteReader in = new ByteReader(saved, 0, saved.length);
     int format = in.readByte();
     if (format < FORMAT_WITHOUT_MARKS || format > FORMAT) {
@@ -490,6 +490,9 @@ public final class Doubts implements GapHooks {
     for (int left = in.readCount(); left > 0; left--) {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
+      if (engine.lookups().isSavedElsewhere(rule, from)) {
+        tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new Sidetracks());
+      }
       tracker.read(in);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
@@ -520,8 +523,15 @@ public final class Doubts implements GapHooks {
 
   @Override
   public boolean holdsNothing(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
+    return Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
+  }
+
+  @Override
+  public Stream<Stretch> gapsKnown(int index, long afterNs) {
+    RuleVersion rule = engine.program().rule(index);
+    start(rule, rule.fromNs());
+    List<Stretch> had = Optional.ofNullable(find(index)).map(Doubts::gapsOf).orElse(List.of());
+    return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
   }
 
   @Override
@@ -539,8 +549,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public long digest(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null ? 0 : tracker.digest();
+    return Optional.ofNullable(find(rule)).map(Tracker::digest).orElse(0L);
   }
 
   @Override

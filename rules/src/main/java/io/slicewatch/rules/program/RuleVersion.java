@@ -3,7 +3,6 @@ package io.slicewatch.rules.program;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +46,7 @@ public final class RuleVersion {
   private final Variables variables;
   private final List<String> eventNames;
   private final List<Route> routes = new ArrayList<>();
+  private final List<Route> inputs = new ArrayList<>();
   private final Route[] latestRoutes;
 
   private volatile @Nullable SplicedRule spliced;
@@ -70,7 +70,7 @@ public final class RuleVersion {
     this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
-    this.eventNames = this.written.triggers().stream().map(Trigger::event).distinct().toList();
+    this.eventNames = written.eventNames();
     this.levels = written.levels();
     this.layout = new Layout(written, history.ownParameter);
     this.variables = new Variables(written.variables());
@@ -79,6 +79,10 @@ public final class RuleVersion {
       latestRoutes[each.trigger] =
           new Route(this, each.trigger, each.type, each.fromNs, Math.min(each.untilNs, untilNs));
       routes.add(latestRoutes[each.trigger]);
+    }
+    for (VersionHistory.Input each : history.inputs) {
+      inputs.add(
+          new Route(this, each.type, each.joined, each.fromNs, Math.min(each.untilNs, untilNs)));
     }
   }
 
@@ -228,6 +232,14 @@ public final class RuleVersion {
     return variables;
   }
 
+  public boolean hasLookups() {
+    return !written.lookups().isEmpty();
+  }
+
+  public boolean hasWindowsOrLookups() {
+    return written.hasWindowsOrLookups();
+  }
+
   public boolean hasWindows() {
     return !written.windows().isEmpty();
   }
@@ -258,6 +270,11 @@ public final class RuleVersion {
   /** Every route that the version has had. A trigger has one at any one time. */
   public List<Route> routes() {
     return Collections.unmodifiableList(routes);
+  }
+
+  /** The routes by which events come from sources: its inputs if it has look-ups. */
+  public List<Route> arrivals() {
+    return hasLookups() ? Collections.unmodifiableList(inputs) : routes();
   }
 
   /** The newest route of a trigger. Only the layout of the event differs in older ones. */
