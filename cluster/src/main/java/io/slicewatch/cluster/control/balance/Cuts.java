@@ -35,7 +35,9 @@ final class Cuts {
   /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
   private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
 
-  /** Memory past this counts more, since cutting a large shard costs more than the room is worth. */
+  /**
+   * Memory past this counts more, since cutting a large shard costs more than the room is worth.
+   */
   private static final long SMALL_NODE_BYTES = 8L << 30;
 
   private static final int WEIGHT_OF_MORE_MEMORY = 3;
