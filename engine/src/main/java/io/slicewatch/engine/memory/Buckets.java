@@ -44,6 +44,13 @@ public final class Buckets {
 
   private Buckets() {}
 
+  /** Empties a block. An empty slot's entry may be anything. */
+  static void clear(long block) {
+    for (int bucket = 0; bucket < Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
+      Memory.putLong(block + bucket, 0);
+    }
+  }
+
   static long home(long block, int hash) {
     return block + ((hash >>> 1) & BUCKET_IN_BLOCK);
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class HashIndex {
   private static final int GROW_AT = Buckets.SLOTS * 3 / 4;
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
+  private static final int ROOMY_REBUILT_AT = Buckets.SLOTS / 2;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
   /** A large index is rebuilt more slowly, or a turn's changes would take many times as long. */
@@ -30,6 +31,7 @@ public final class HashIndex {
   private static final int CHANGES_PER_BLOCK = 16;
 
   private final Slabs slabs;
+  private final int rebuiltAt;
   private int changes;
   private IndexBlocks blocks;
 
@@ -51,9 +53,22 @@ public final class HashIndex {
   private int settled;
 
   public HashIndex(Slabs slabs) {
+    this(slabs, REBUILT_AT);
+  }
+
+  private HashIndex(Slabs slabs, int rebuiltAt) {
+    this.rebuiltAt = rebuiltAt;
     this.slabs = slabs;
     this.blocks = new IndexBlocks(slabs, 0);
     this.rebuilt = blocks;
+  }
+
+  /**
+   * Makes one that is rebuilt to be half full. As it grows, it moves each entry three times and not
+   * five, and takes about a byte more for it.
+   */
+  public static HashIndex roomy(Slabs slabs) {
+    return new HashIndex(slabs, ROOMY_REBUILT_AT);
   }
 
   public int size() {
@@ -64,6 +79,16 @@ public final class HashIndex {
   public long home(int hash) {
     int at = blocks.blockOf(hash);
     return at < drained ? rebuiltHome(hash) : Buckets.home(blocks.address(at), hash);
+  }
+
+  /** Does the same for the first so many of some hashes. */
+  public void homes(int[] hashes, int count, long[] into) {
+    blocks.homes(hashes, count, into);
+    for (int i = 0; drained > 0 && i < count; i++) {
+      // Which row of blocks has a hash cannot be predicted.
+      long ifRebuilt = (blocks.blockOf(hashes[i]) - drained) >> 31;
+      into[i] ^= (into[i] ^ rebuiltHome(hashes[i])) & ifRebuilt;
+    }
   }
 
   /** Returns the first {@linkplain Buckets slot} with a hash, or 0. It is good until a change. */
@@ -289,7 +314,7 @@ public final class HashIndex {
 
   private void resizeSomewhat() {
     if (rebuilt.length == 0) {
-      startRebuild(size / REBUILT_AT + 1);
+      startRebuild(size / rebuiltAt + 1);
     }
     drainOneBlock();
   }

@@ -30,6 +30,7 @@ final class IndexBlocks {
   private final long[] addresses;
 
   private int startedPieces;
+  private int clearedBlocks;
   private int freedPieces;
 
   /** Makes a row of about so many blocks, which have no memory yet. */
@@ -51,12 +52,21 @@ final class IndexBlocks {
     return addresses[block >>> shift] + (long) (block & blockInPiece) * Slabs.BLOCK_BYTES;
   }
 
+  void homes(int[] hashes, int count, long[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = Buckets.home(address(blockOf(hashes[i])), hashes[i]);
+    }
+  }
+
   /** Gives empty memory to the blocks up to and including one. */
   void startUpTo(int block) {
     for (; startedPieces <= block >>> shift; startedPieces++) {
       pieces[startedPieces] = shift == 0 ? slabs.allocate() : slabs.allocateSlab();
       addresses[startedPieces] = slabs.address(pieces[startedPieces]);
-      Memory.zero(addresses[startedPieces], Slabs.BLOCK_BYTES << shift);
+    }
+    // A block that is cleared just before it is filled is still in the cache then.
+    for (; clearedBlocks <= block; clearedBlocks++) {
+      Buckets.clear(address(clearedBlocks));
     }
   }
 

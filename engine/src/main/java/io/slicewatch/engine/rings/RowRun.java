@@ -57,10 +57,9 @@ public final class RowRun {
 
   private void listHomes(long[] rowHashes, int[] positions, int count) {
     for (int i = 0; i < count; i++) {
-      int hash = RingStore.indexHash(rowHashes[positions[i]]);
-      hashes[i] = hash;
-      slots[i] = index.home(hash);
+      hashes[i] = RingStore.indexHash(rowHashes[positions[i]]);
     }
+    index.homes(hashes, count, slots);
   }
 
   private void loadHeads(int count) {
