@@ -57,7 +57,7 @@ final class Batch {
   private final Column sequences;
   private final Column senders;
   private final Column kinds;
-  private final int typeBits;
+  final int typeBits;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
   private @Nullable Tally tally;
@@ -71,6 +71,9 @@ final class Batch {
 
   /** Where that event's row starts. */
   private int lastEndAt;
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  int touched;
 
   /** Without {@code refs}, events carry this process's own numbers for their sources. */
   Batch(byte[] bytes, @Nullable SourceRefs refs) {
@@ -152,17 +155,7 @@ final class Batch {
 
   /** The index of the first event after a time. */
   int firstAfter(long timeNs) {
-    int low = lastEnd > 0 && timeNs(lastEnd - 1) <= timeNs ? lastEnd : 0;
-    int high = low < count && timeNs(low) > timeNs ? low : count;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (timeNs(middle) > timeNs) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    return timeNs >= maxNs ? count : timeNs < minNs ? 0 : timesNs.firstAbove(timeNs, count);
   }
 
   /** Unpacks a run of events, and reads their rows, which arrived long ago, into the cache. */
@@ -186,7 +179,34 @@ final class Batch {
     into.touched = sum;
   }
 
-  private int rowStart(int event) {
+  /** Overlaps the cache misses of reading some events' times, senders and kinds. */
+  void fetch(int from, int to) {
+    touched = timesNs.touch(from, to) + senders.touch(from, to) + kinds.touch(from, to);
+  }
+
+  void readTimes(int from, int events, long[] into, int at) {
+    timesNs.read(from, events, into, at);
+  }
+
+  void readKinds(int from, int events, long[] into) {
+    kinds.read(from, events, into, 0);
+  }
+
+  /** Reads some senders, with this process's numbers for their sources. */
+  void readSenders(int from, int events, long[] into) {
+    senders.read(from, events, into, 0);
+    if (refs != null) {
+      refs.translate(into, 0, events, passing);
+    }
+  }
+
+  /** Remembers where an event's row starts, which makes it quick to find those near it. */
+  void noteRowStart(int event, int at) {
+    lastEnd = event;
+    lastEndAt = at;
+  }
+
+  int rowStart(int event) {
     boolean isNearer = event >= lastEnd / 2;
     int at = isNearer ? lastEndAt : rowsAt;
     for (int i = isNearer ? lastEnd : 0; i != event; ) {

@@ -79,7 +79,7 @@ public final class BatchMatcher {
       planByType = new KeyPlan[program.types().size()];
     }
     membersByEntrance = members;
-    heads.clear();
+    heads.clear(planByType.length);
     matches.clear();
   }
 
@@ -87,10 +87,10 @@ public final class BatchMatcher {
   void add(Batch batch, int from, int to) {
     int most = Math.max(LEAST_PARTED, PARTED_PER_TYPE * planByType.length);
     for (int next = from; next < to; ) {
-      int count = Math.min(to - next, most - heads.events.size());
+      int count = Math.min(to - next, most - heads.size);
       heads.add(batch, next, next + count, matches);
       next += count;
-      if (heads.events.size() == most) {
+      if (heads.size == most) {
         flush();
       }
     }
@@ -98,8 +98,8 @@ public final class BatchMatcher {
 
   /** Finds the matches of all the events that it has taken. */
   void flush() {
-    heads.part(planByType.length);
-    for (int type = 0, from = 0; from < heads.events.size(); from = heads.ends[type++]) {
+    heads.part();
+    for (int type = 0, from = 0; from < heads.size; from = heads.ends[type++]) {
       int count = heads.ends[type] - from;
       for (int pieces = Math.ceilDiv(count, MOST); pieces > 0; pieces--) {
         int piece = (heads.ends[type] - from) / pieces;
@@ -107,7 +107,7 @@ public final class BatchMatcher {
         from += piece;
       }
     }
-    heads.clear();
+    heads.clear(planByType.length);
     matches.endChunk();
   }
 
@@ -205,8 +205,8 @@ public final class BatchMatcher {
     } else if (!route.isReader()) {
       return 0;
     }
-    long incarnation = sources.incarnation(heads.events.source(event));
-    long eventHash = Positions.eventHash(incarnation, heads.events.sequences[event]);
+    long incarnation = sources.incarnation(RowImage.source(heads.origins[event]));
+    long eventHash = Positions.eventHash(incarnation, matches.sequenceOfEvent(matches.eventCount - heads.size + event));
     return range.contains(hasher.firstPosition(route, eventHash)) ? 0 : MatchColumns.ELSEWHERE;
   }
 
@@ -215,7 +215,7 @@ public final class BatchMatcher {
     Arrays.fill(matches.entrances, at, at + pickCount, way.entrance.id);
     copyHeads(RowImage.origin(0, 0, way.entrance.slot), at);
     for (int i = 0; (heads.allFlags & NOT_ACCEPTED) != 0 && i < pickCount; i++) {
-      matches.flags[at + i] |= (byte) (heads.events.flags(picked[i]) & NOT_ACCEPTED);
+      matches.flags[at + i] |= (byte) (heads.flags(picked[i]) & NOT_ACCEPTED);
       matches.allFlags |= matches.flags[at + i];
     }
     for (int parent = 0; parent < way.parents.length; parent++) {
@@ -235,11 +235,11 @@ public final class BatchMatcher {
   }
 
   private void copyHeads(int slotBits, int at) {
-    int firstEvent = matches.eventCount - heads.events.size();
+    int firstEvent = matches.eventCount - heads.size;
     for (int i = 0; i < pickCount; i++) {
       int event = picked[i];
       matches.events[at + i] = firstEvent + event;
-      matches.timesNs[at + i] = heads.events.timesNs[event];
+      matches.timesNs[at + i] = heads.timesNs[event];
       matches.origins[at + i] = heads.origins[event] | slotBits;
       matches.fieldsAt[at + i] = heads.fieldsAt[event];
     }

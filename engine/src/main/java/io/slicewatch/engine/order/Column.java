@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.memory.Memory;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,6 +21,8 @@ final class Column {
 
   /** A wider number that starts inside a byte would not fit in one word. */
   private static final int MOST_UNALIGNED_BITS = 56;
+
+  private static final int PROBES = 8;
 
   private final byte[] bytes;
   private final int start;
@@ -51,6 +54,33 @@ final class Column {
     for (int i = at; i < at + count; i++, bit += bits) {
       into[i] = least + (((long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
     }
+  }
+
+  /** Reads the cache lines of some numbers, and returns a sum of no use. */
+  int touch(int from, int to) {
+    int sum = 0;
+    for (int at = end(from), end = end(to); at < end; at += Memory.LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
+  }
+
+  /**
+   * Returns the index of the first of so many rising numbers that is above a value. It probes in
+   * several places at once, since the cache misses of a binary search cannot overlap.
+   */
+  int firstAbove(long value, int count) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int step = (high - low) / PROBES + 1;
+      int passed = 0;
+      for (int probe = low + step - 1; probe < high; probe += step) {
+        passed += get(probe) <= value ? step : 0;
+      }
+      low += passed;
+      high = Math.min(high, low + step - 1);
+    }
+    return low;
   }
 
   /** The offset after a column of this many numbers. */

@@ -15,7 +15,8 @@ final class EventHeads {
     }
   }
 
-  final Unpacked events = new Unpacked();
+  int size;
+  long[] timesNs = {};
 
   /** Where an event's fields are in the bytes of the pass. */
   int[] fieldsAt = {};
@@ -26,62 +27,99 @@ final class EventHeads {
   /** The events, type after type. */
   int[] parted = {};
 
-  /** By type, where its events end in {@link #parted}. */
+  /** By type, where its events end in {@link #parted}. Until they are parted, how many it has. */
   int[] ends = {};
 
   /** The flags that any event has. */
   int allFlags;
 
-  /** Unpacks some events, and copies their rows to the pass. */
-  void add(Batch batch, int from, int to, PassMatches matches) {
-    int first = events.size();
-    batch.unpack(from, to, events);
-    if (fieldsAt.length < events.capacity()) {
-      fieldsAt = Arrays.copyOf(fieldsAt, events.capacity());
-      origins = Arrays.copyOf(origins, events.capacity());
-      parted = new int[events.capacity()];
-    }
-    int start = events.rowStart(first);
-    int end = events.rowStart(events.size() - 1) + (int) events.rows[events.size() - 1];
-    int flags = describe(first, matches.addEvents(batch, from, to, start, end) - start);
-    for (int event = first; (flags & Batch.ODD_BOUNDS) != 0 && event < events.size(); event++) {
-      int grade = ErrorGrade.of(Math.max(events.earlyNs(event), events.lateNs(event)));
-      origins[event] = RowImage.origin(events.source(event), grade, 0);
-    }
-    allFlags |= flags;
-  }
+  /** An event's type, above its flags. */
+  private int[] kinds = {};
 
-  private int describe(int first, int shift) {
-    int flags = 0;
-    for (int event = first; event < events.size(); event++) {
-      long sender = events.senders[event];
-      int bound = Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender));
-      int own = events.flags(event);
-      flags |= own;
-      fieldsAt[event] = events.rowStart(event) + shift + EventRow.fieldsOffset(own);
-      origins[event] = RowImage.origin(EventHead.source(sender), GRADE_BY_PACKED_BOUND[bound], 0);
-    }
-    return flags;
-  }
+  private long[] column = {};
 
-  void part(int types) {
+  /** Forgets all events, and gets ready for so many types. */
+  void clear(int types) {
     ends = ends.length == types ? ends : new int[types];
     Arrays.fill(ends, 0);
-    for (int event = 0; event < events.size(); event++) {
-      ends[events.type(event)]++;
+    size = 0;
+    allFlags = 0;
+  }
+
+  /** Unpacks some events, and copies their rows to the pass. */
+  void add(Batch batch, int from, int to, PassMatches matches) {
+    int count = to - from;
+    if (size + count > timesNs.length) {
+      grow(size + count + size / 2);
     }
-    for (int type = 0, start = 0; type < types; type++) {
+    batch.fetch(from, to);
+    batch.readTimes(from, count, timesNs, size);
+    batch.readKinds(from, count, column);
+    int start = batch.rowStart(from);
+    int end = start + takeKinds(count, batch.typeBits, matches.byteCount);
+    batch.noteRowStart(to, end);
+    int shift = matches.addEvents(batch, from, to, start, end) - start;
+    batch.readSenders(from, count, column);
+    takeSenders(count);
+    for (int i = 0; (allFlags & Batch.ODD_BOUNDS) != 0 && i < count; i++) {
+      int flags = flags(size + i);
+      if ((flags & Batch.ODD_BOUNDS) != 0) {
+        int row = fieldsAt[size + i] - shift - EventRow.fieldsOffset(flags);
+        int earlyNs = EventRow.earlyNs(batch.bytes, row, flags, 0);
+        int grade = ErrorGrade.of(Math.max(earlyNs, EventRow.lateNs(batch.bytes, row, flags, 0)));
+        origins[size + i] = RowImage.origin(EventHead.source(column[i]), grade, 0);
+      }
+    }
+    size += count;
+  }
+
+  private void grow(int capacity) {
+    timesNs = Arrays.copyOf(timesNs, capacity);
+    fieldsAt = Arrays.copyOf(fieldsAt, capacity);
+    origins = Arrays.copyOf(origins, capacity);
+    kinds = Arrays.copyOf(kinds, capacity);
+    parted = new int[capacity];
+    column = new long[capacity];
+  }
+
+  /** Takes the kinds of events whose rows will start at an offset, and returns the rows' length. */
+  private int takeKinds(int count, int typeBits, int start) {
+    int mask = (1 << (typeBits + Batch.FLAG_BITS)) - 1;
+    int all = 0;
+    int at = start;
+    for (int i = 0, first = size; i < count; i++) {
+      int kind = (int) column[i] & mask;
+      all |= kind;
+      ends[kind >>> Batch.FLAG_BITS]++;
+      kinds[first + i] = kind;
+      fieldsAt[first + i] = at + EventRow.fieldsOffset(EventHead.flags(kind));
+      at += EventHead.length(column[i], typeBits);
+    }
+    allFlags |= EventHead.flags(all);
+    return at - start;
+  }
+
+  private void takeSenders(int count) {
+    for (int i = 0, first = size; i < count; i++) {
+      long sender = column[i];
+      int bound = Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender));
+      origins[first + i] =
+          RowImage.origin(EventHead.source(sender), GRADE_BY_PACKED_BOUND[bound], 0);
+    }
+  }
+
+  int flags(int event) {
+    return EventHead.flags(kinds[event]);
+  }
+
+  void part() {
+    for (int type = 0, start = 0; type < ends.length; type++) {
       int count = ends[type];
       ends[type] = start;
       start += count;
     }
-    for (int event = 0; event < events.size(); event++) {
-      parted[ends[events.type(event)]++] = event;
+    for (int event = 0; event < size; event++) {
+      parted[ends[kinds[event] >>> Batch.FLAG_BITS]++] = event;
     }
-  }
-
-  void clear() {
-    events.clear();
-    allFlags = 0;
   }
 }

@@ -72,7 +72,7 @@ final class KeyColumns {
 
   private void skip(FieldType[] fields, KeyColumn key, EventHeads heads, int from) {
     for (int i = 0; i < count; i++) {
-      int flags = heads.events.flags(heads.parted[from + i]);
+      int flags = heads.flags(heads.parted[from + i]);
       boolean keysOnly = (flags & (EventBlock.LOST | EventBlock.LATE)) != 0;
       key.starts[i] = KeyHasher.skip(fields, bytes, key.starts[i], keysOnly);
     }

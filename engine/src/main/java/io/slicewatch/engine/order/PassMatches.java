@@ -194,7 +194,12 @@ public final class PassMatches extends MatchColumns {
   }
 
   public long sequence(int position) {
-    return part(position).batch.sequence(index(position));
+    return sequenceOfEvent(events[position]);
+  }
+
+  long sequenceOfEvent(int event) {
+    Part part = parts[partByEvent[event]];
+    return part.batch.sequence(event - part.eventShift);
   }
 
   /** Whether the engine would count a match, which for a reader only one range does. */
