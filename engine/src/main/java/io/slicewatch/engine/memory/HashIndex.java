@@ -45,6 +45,7 @@ public final class HashIndex {
   private int size;
 
   private @Nullable FrozenIndex frozen;
+  private @Nullable HashBits filter;
 
   /** Outside these sizes there is resizing to do. */
   private long minQuietSize;
@@ -101,6 +102,26 @@ public final class HashIndex {
     return find(hash) != 0 || isFrozen(hash);
   }
 
+  /**
+   * Returns a filter that has every hash here, and is quicker to ask. It is null if the index is
+   * large or partly frozen, and is good until the next call.
+   */
+  public @Nullable HashBits filter() {
+    if (frozen != null || size > HashBits.MOST_HASHES) {
+      filter = null;
+    } else if (filter == null || filter.isCrowded()) {
+      finishResizing();
+      filter = new HashBits(size);
+      long[] pairs = slabs.scratch();
+      for (int block = 0; block < blocks.length; block++) {
+        for (int i = Buckets.list(blocks.address(block), pairs) - 1; i >= 0; i--) {
+          filter.add((int) (pairs[i] >>> 32));
+        }
+      }
+    }
+    return filter;
+  }
+
   /** Returns the next slot with the same hash, or 0. */
   public long findNext(int hash, long slot) {
     return Buckets.findNext(home(hash), hash, slot);
@@ -109,6 +130,9 @@ public final class HashIndex {
   public void add(int hash, int value) {
     if (blocks.length == 0) {
       start();
+    }
+    if (filter != null) {
+      filter.add(hash);
     }
     long leftOut = Buckets.add(home(hash), hash, value);
     if (leftOut != Buckets.NOTHING) {

@@ -111,8 +111,20 @@ public final class PassMatches extends MatchColumns {
     touched = sum + touch(runStarts[run], runStarts[fetched.endRun]);
   }
 
+  /** Overlaps the cache misses of reading the keys of the first so many of some positions. */
+  public void fetchKeys(int[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = keysAt[positions[i]] + keyLengths[positions[i]] / 2;
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes[scratch[i]];
+    }
+    touched = sum;
+  }
+
   /** Reads the cache lines of some positions, and returns a sum of no use. */
-  long touch(int from, int to) {
+  private long touch(int from, int to) {
     return touch(hashes, from, to)
         + touch(timesNs, from, to)
         + touch(origins, from, to)

@@ -75,7 +75,8 @@ public final class Addends {
     cells[tally + LAST] = position;
   }
 
-  public long bytes() {
-    return (long) Long.BYTES * cells.length;
+  /** Returns the offset after the last tally. */
+  public int end() {
+    return used;
   }
 }

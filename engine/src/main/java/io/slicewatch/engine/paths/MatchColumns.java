@@ -14,6 +14,8 @@ public class MatchColumns {
   /** A flag beside {@link EventBlock#LOST} and {@code LATE}: a reader that another range judges. */
   public static final int ELSEWHERE = 4;
 
+  public static final int KEY_WORDS = 4;
+
   /** Room for one value of each match of a run, for any brief use. */
   public final int[] scratch = new int[ColumnFrame.MOST];
 
@@ -99,20 +101,45 @@ public class MatchColumns {
   public final boolean haveOneKey(int position, int other) {
     int at = keysAt[position];
     int otherAt = keysAt[other];
-    int length = keyLengths[position];
-    int last = length - Long.BYTES;
-    if (keyLengths[other] != length) {
-      return false;
-    } else if (last < 0) {
-      return difference(at, otherAt) >>> (-last * Byte.SIZE) == 0;
-    } else if (length > 3 * Long.BYTES) {
-      return Arrays.equals(bytes, at, at + length, bytes, otherAt, otherAt + length);
-    }
-    long ends = difference(at, otherAt) | difference(at + last, otherAt + last);
-    return (ends | difference(at + last / 2, otherAt + last / 2)) == 0;
+    return Arrays.equals(
+        bytes, at, at + keyLengths[position], bytes, otherAt, otherAt + keyLengths[other]);
   }
 
-  private long difference(int at, int otherAt) {
-    return BigEndian.getLong(bytes, at) ^ BigEndian.getLong(bytes, otherAt);
+  /** Writes {@link #KEY_WORDS} words from which {@link #hasKey} can tell a match's keys. */
+  public final void noteKey(int position, long[] into, int first) {
+    int at = keysAt[position];
+    int length = keyLengths[position];
+    int last = Math.max(0, length - Long.BYTES);
+    into[first] = (long) position << Integer.SIZE | length;
+    into[first + 1] = word(at);
+    into[first + 2] = word(at + (last >>> 1));
+    into[first + 3] = word(at + last);
+  }
+
+  /** Whether a match has keys that were noted. Those are read again only if they are long. */
+  public final boolean hasKey(int position, long[] noted, int first) {
+    int at = keysAt[position];
+    int last = keyLengths[position] - Long.BYTES;
+    return last + Long.BYTES == (int) noted[first]
+        && (last < 0 || last > 2 * Long.BYTES
+            ? hasUnusualKey(position, noted, first)
+            : difference(at, last, noted, first) == 0);
+  }
+
+  private boolean hasUnusualKey(int position, long[] noted, int first) {
+    int length = keyLengths[position];
+    return length < Long.BYTES
+        ? (word(keysAt[position]) ^ noted[first + 1]) >>> (Long.SIZE - length * Byte.SIZE) == 0
+        : haveOneKey(position, (int) (noted[first] >>> Integer.SIZE));
+  }
+
+  private long difference(int at, int last, long[] noted, int first) {
+    return (word(at) ^ noted[first + 1])
+        | (word(at + (last >>> 1)) ^ noted[first + 2])
+        | (word(at + last) ^ noted[first + 3]);
+  }
+
+  private long word(int at) {
+    return BigEndian.getLong(bytes, at);
   }
 }

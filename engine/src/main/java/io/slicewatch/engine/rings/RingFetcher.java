@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.memory.Buckets;
+import io.slicewatch.engine.memory.HashBits;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.ColumnFrame;
@@ -93,9 +94,20 @@ final class RingFetcher {
 
   /** Marks the hashes that another index may have. */
   void mark(HashIndex other, int[] keyHashes, int count, int[] marks) {
-    for (int i = 0; i < count; i++) {
-      buckets[i] = other.home(keyHashes[i]);
+    HashBits filter = other.filter();
+    if (filter == null) {
+      markInBuckets(other, keyHashes, count, marks);
+      return;
     }
+    for (int i = 0; i < count; i++) {
+      if (filter.mayHave(keyHashes[i]) && other.mayHave(keyHashes[i])) {
+        marks[i] |= ColumnFrame.ALONE;
+      }
+    }
+  }
+
+  private void markInBuckets(HashIndex other, int[] keyHashes, int count, int[] marks) {
+    other.homes(keyHashes, count, buckets);
     load(buckets, count);
     for (int i = 0; i < count; i++) {
       marks[i] |= Buckets.find(buckets[i], keyHashes[i]) != 0 ? ColumnFrame.ALONE : 0;

@@ -6,6 +6,7 @@ import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.paths.MatchColumns;
+import java.util.Arrays;
 
 /**
  * Looks up the rows of a few hundred different keys. Each link of their look-ups is a short loop of
@@ -52,7 +53,9 @@ public final class RowRun {
     loadHeads(count);
     load(listOthers(count));
     classify(matches, positions, count);
-    load(locate(added, search(count)));
+    int found = search(count);
+    loadPages(added, found);
+    load(locate(added, found));
   }
 
   private void listHomes(long[] rowHashes, int[] positions, int count) {
@@ -86,12 +89,30 @@ public final class RowRun {
   }
 
   private void classify(MatchColumns matches, int[] positions, int count) {
+    if (count > 0 && haveOneLength(matches, positions, count)) {
+      Arrays.fill(kinds, 0, count, kind(matches, positions[0]));
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      kinds[i] = kind(matches, positions[i]);
+    }
+  }
+
+  private static boolean haveOneLength(MatchColumns matches, int[] positions, int count) {
+    int length = matches.keyLengths[positions[0]];
+    int wideLength = matches.wideKeyLengths[positions[0]];
+    int difference = 0;
     for (int i = 0; i < count; i++) {
       int position = positions[i];
-      kinds[i] =
-          (long) RowRing.keyBytesFor(matches.wideKeyLengths[position]) << Short.SIZE
-              | RowRing.keyBytesFor(matches.keyLengths[position]);
+      difference |= matches.keyLengths[position] ^ length;
+      difference |= matches.wideKeyLengths[position] ^ wideLength;
     }
+    return difference == 0;
+  }
+
+  private static long kind(MatchColumns matches, int position) {
+    return (long) RowRing.keyBytesFor(matches.wideKeyLengths[position]) << Short.SIZE
+        | RowRing.keyBytesFor(matches.keyLengths[position]);
   }
 
   /** Finds the slots, and lists the keys that have one. */
@@ -107,16 +128,26 @@ public final class RowRun {
     return found;
   }
 
+  private void loadPages(int[] found, int foundCount) {
+    long sum = 0;
+    for (int k = 0; k < foundCount; k++) {
+      int ref = Buckets.value(slots[found[k]]);
+      RingPage page = store.pages.of(ref);
+      refs[found[k]] = ref;
+      sum += page.rowBytes + (page.isClaimed() ? 1 : 0);
+    }
+    touched = sum;
+  }
+
   /** Finds some keys' rows, and lists their cache lines. */
   private int locate(int[] found, int foundCount) {
     int end = 0;
     for (int k = 0; k < foundCount; k++) {
       int i = found[k];
-      int ref = Buckets.value(slots[i]);
+      int ref = refs[i];
       RingPage page = store.pages.of(ref);
       long first = page.address(RingPages.numberOf(ref));
       long last = first + page.rowBytes - 1;
-      refs[i] = ref;
       rows[i] = first;
       kinds[i] |= (long) page.kind(RingPages.numberOf(ref)) << Integer.SIZE;
       lines[end++] = first;

@@ -5,6 +5,7 @@ import static io.slicewatch.rules.program.ColumnFrame.MOST;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Addends;
 import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RowColumns;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.Sums;
@@ -38,6 +39,9 @@ final class KeySums {
    * its summary.
    */
   private int[] talliesByHead = {};
+
+  /** At the offset of a key's first tally: its key as it was noted, and then its summary. */
+  private long[] keys = {};
 
   // By match or key of a run.
   private final int[] positions = new int[MOST + 1];
@@ -74,6 +78,23 @@ final class KeySums {
       terms.summed.add(head);
       talliesByHead[head] = addends.start(Integer.bitCount(summary));
     }
+    keys = keys.length >= addends.end() ? keys : new long[2 * addends.end()];
+    families.forEach(terms -> noteKeys(terms.summed));
+  }
+
+  private void noteKeys(IntList heads) {
+    for (int from = 0; from < heads.size(); from += MOST) {
+      int count = Math.min(MOST, heads.size() - from);
+      for (int i = 0; i < count; i++) {
+        positions[i] = heads.get(from + i);
+      }
+      matches.fetchKeys(positions, count);
+      for (int i = 0; i < count; i++) {
+        int first = talliesByHead[positions[i]];
+        matches.noteKey(positions[i], keys, first);
+        keys[first + MatchColumns.KEY_WORDS] = window.summaries[positions[i]];
+      }
+    }
   }
 
   private boolean mayBeSums(FamilyTerms terms, int summary, PassTerms pass, PassTimes times) {
@@ -102,6 +123,7 @@ final class KeySums {
       return;
     }
     int picked = pick(from, to);
+    compareKeys(picked);
     int count = listDue(picked, (1 << entrance.slot) - 1, times);
     int field = sums.field(entrance, pass.applying[entrance.id]);
     frame.events(entrance.eventType(), matches.bytes, fieldsAt, timesNs, count);
@@ -120,16 +142,21 @@ final class KeySums {
     return count;
   }
 
-  /** Keeps the picked matches that are due. Keys that share a hash lose their tallies. */
+  /** Keys that share a hash lose their tallies. */
+  private void compareKeys(int picked) {
+    for (int i = 0; i < picked; i++) {
+      if (!matches.hasKey(positions[i], keys, tallies[i])) {
+        talliesByHead[window.groups.heads[positions[i]]] = 0;
+      }
+    }
+  }
+
+  /** Keeps the picked matches that are due. */
   private int listDue(int picked, int earlierSlots, PassTimes times) {
     int count = 0;
     for (int i = 0; i < picked; i++) {
       int position = positions[i];
-      int head = window.groups.heads[position];
-      if (!matches.haveOneKey(position, head)) {
-        talliesByHead[head] = 0;
-      }
-      int rank = Integer.bitCount(window.summaries[head] & earlierSlots);
+      int rank = Integer.bitCount((int) keys[tallies[i] + MatchColumns.KEY_WORDS] & earlierSlots);
       long timeNs = matches.timesNs[position];
       tallies[count] = tallies[i] + rank * Addends.WIDTH;
       positions[count] = position;
@@ -235,6 +262,6 @@ final class KeySums {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * talliesByHead.length + addends.bytes();
+    return (long) Integer.BYTES * talliesByHead.length + 2L * Long.BYTES * keys.length;
   }
 }
