@@ -12,6 +12,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.testing.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -55,6 +56,18 @@ class EditsAndMemoryTest {
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
+  }
+
+  @Test
+  @KnownBug("W5")
+  void aNodeForgetsAVersionThatRaisedNoVerdictOnceEveryCheckpointIsPastIt() {
+    IntStream.range(0, 4).forEach(this::edit);
+    rig.run(200);
+    edit(4);
+
+    NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
+    assertThat(agent.services().programs().latest(requireNonNull(agent.map())).rules())
+        .hasSizeLessThanOrEqualTo(1 + 2 * RULES);
   }
 
   @Test
