@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class HashIndex {
   private static final int GROW_AT = Buckets.SLOTS * 3 / 4;
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
-  private static final int ROOMY_REBUILT_AT = Buckets.SLOTS / 2;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
   /** A large index is rebuilt more slowly, or a turn's changes would take many times as long. */
@@ -31,7 +30,6 @@ public final class HashIndex {
   private static final int CHANGES_PER_BLOCK = 16;
 
   private final Slabs slabs;
-  private final int rebuiltAt;
   private int changes;
   private IndexBlocks blocks;
 
@@ -54,22 +52,9 @@ public final class HashIndex {
   private int settled;
 
   public HashIndex(Slabs slabs) {
-    this(slabs, REBUILT_AT);
-  }
-
-  private HashIndex(Slabs slabs, int rebuiltAt) {
-    this.rebuiltAt = rebuiltAt;
     this.slabs = slabs;
     this.blocks = new IndexBlocks(slabs, 0);
     this.rebuilt = blocks;
-  }
-
-  /**
-   * Makes one that is rebuilt to be half full. As it grows, it moves each entry three times and not
-   * five, and takes about a byte more for it.
-   */
-  public static HashIndex roomy(Slabs slabs) {
-    return new HashIndex(slabs, ROOMY_REBUILT_AT);
   }
 
   public int size() {
@@ -338,7 +323,7 @@ public final class HashIndex {
 
   private void resizeSomewhat() {
     if (rebuilt.length == 0) {
-      startRebuild(size / rebuiltAt + 1);
+      startRebuild(size / REBUILT_AT + 1);
     }
     drainOneBlock();
   }

@@ -86,7 +86,7 @@ public final class RingStore {
     this.families = new Families(program);
     this.moves = new Moves();
     this.pages = new RingPages(engine.spillSpace().slabs);
-    this.index = HashIndex.roomy(engine.spillSpace().slabs);
+    this.index = new HashIndex(engine.spillSpace().slabs);
     this.fetcher = new RingFetcher(index, pages);
   }
 
