@@ -1,6 +1,8 @@
 package io.slicewatch.engine.memory;
 
-/** A bit for each hash that a {@link HashIndex} has had. About one absent hash in 50 has one too. */
+/**
+ * A bit for each hash that a {@link HashIndex} has had. About one absent hash in 50 has one too.
+ */
 public final class HashBits {
   /** With more, the bits would not stay in the cache. */
   static final int MOST_HASHES = 1 << 14;

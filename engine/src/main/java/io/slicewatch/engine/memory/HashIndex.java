@@ -72,7 +72,7 @@ public final class HashIndex {
     blocks.homes(hashes, count, into);
     for (int i = 0; drained > 0 && i < count; i++) {
       // Which row of blocks has a hash cannot be predicted.
-      long ifRebuilt = (blocks.blockOf(hashes[i]) - drained) >> 31;
+      long ifRebuilt = ((long) blocks.blockOf(hashes[i]) - drained) >> 63;
       into[i] ^= (into[i] ^ rebuiltHome(hashes[i])) & ifRebuilt;
     }
   }

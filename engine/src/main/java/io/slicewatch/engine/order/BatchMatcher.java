@@ -206,7 +206,9 @@ public final class BatchMatcher {
       return 0;
     }
     long incarnation = sources.incarnation(RowImage.source(heads.origins[event]));
-    long eventHash = Positions.eventHash(incarnation, matches.sequenceOfEvent(matches.eventCount - heads.size + event));
+    long eventHash =
+        Positions.eventHash(
+            incarnation, matches.sequenceOfEvent(matches.eventCount - heads.size + event));
     return range.contains(hasher.firstPosition(route, eventHash)) ? 0 : MatchColumns.ELSEWHERE;
   }
 
