@@ -99,10 +99,6 @@ final class Batch {
     this.maxNs = count == 0 ? Long.MIN_VALUE : timesNs.get(count - 1);
   }
 
-  private long timeNs(int event) {
-    return timesNs.get(event);
-  }
-
   int type(int event) {
     return EventHead.type(kinds.get(event), typeBits);
   }
