@@ -121,7 +121,7 @@ public class MatchColumns {
     int at = keysAt[position];
     int last = keyLengths[position] - Long.BYTES;
     return last + Long.BYTES == (int) noted[first]
-        && (last < 0 || last > 2 * Long.BYTES
+        && ((last < 0 || last > 2 * Long.BYTES)
             ? hasUnusualKey(position, noted, first)
             : difference(at, last, noted, first) == 0);
   }

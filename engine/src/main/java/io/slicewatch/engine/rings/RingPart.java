@@ -155,6 +155,17 @@ final class RingPart {
     return true;
   }
 
+  /** Returns a bit for each error grade of the pages that may have a deadline in a stretch. */
+  int dueGrades(long afterNs, long untilNs) {
+    int grades = 0;
+    for (RingPage page = firstPage(); page != null && mayBeDue(page, untilNs); page = page.next) {
+      if (page.rows > 0 && lastDeadlineNs(page) > afterNs && firstDeadlineNs(page) <= untilNs) {
+        grades |= page.grades;
+      }
+    }
+    return grades;
+  }
+
   private boolean mayBeDue(RingPage from, long untilNs) {
     return (timed < 0 ? Timer.NEVER : deadlineAfter(from.floorNs(timed))) <= untilNs;
   }

@@ -429,6 +429,15 @@ public final class RingStore {
     return ErrorGrade.errorNs(pages.worstGrade());
   }
 
+  /** The same for a rule's deadlines in (afterNs, untilNs]. */
+  public int worstErrorNs(int rule, long afterNs, long untilNs) {
+    int grades = 1 << ErrorGrade.EXACT;
+    for (RingPart part : partsOf(rule)) {
+      grades |= part.ring.rows > 0 && part.hasTimer() ? part.dueGrades(afterNs, untilNs) : 0;
+    }
+    return ErrorGrade.errorNs(Integer.SIZE - 1 - Integer.numberOfLeadingZeros(grades));
+  }
+
   /** Whether a rule may have an instance here. Those that have just expired count. */
   public boolean holdsAny(int rule) {
     for (RingPart part : partsOf(rule)) {

@@ -20,12 +20,12 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
   private static final int BUSY_MATCHES = 1024;
 
   /** Works out the times of a pass, and marks the matches that are odd because of theirs. */
-  static PassTimes of(Pass pass, MatchWindow window, int storedErrorNs) {
+  static PassTimes of(Pass pass, MatchWindow window, int dueErrorNs) {
     Pass.Extent extent = pass.extent();
     int errorNs =
         ErrorGrade.errorNs(
             ErrorGrade.of(Math.max(window.matches.mostEarlyNs, window.matches.mostLateNs)));
-    int usualErrorNs = Math.min(Math.max(errorNs, storedErrorNs), MOST_ERROR_NS);
+    int usualErrorNs = Math.min(Math.max(errorNs, dueErrorNs), MOST_ERROR_NS);
     long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -usualErrorNs);
     // Going on to the last possible instant would hand over every row that is due in between.
     boolean stopsShort = window.matches.size >= BUSY_MATCHES && safeNs > extent.cutNs();

@@ -51,6 +51,9 @@ final class SievePass {
 
   private long lastNs;
 
+  /** No deadline that the rings have in the pass is further off. */
+  private int dueErrorNs;
+
   SievePass(Sieve sieve, Pass pass, int number) {
     this.sieve = sieve;
     this.engine = sieve.engine;
@@ -70,8 +73,12 @@ final class SievePass {
     if (!sieved.isEmpty()) {
       terms = new PassTerms(rings.families(), sieve::terms, extent.stopNs());
       pass.match(sieve.matcher, terms.applying);
+      for (int rule = sieved.nextSetBit(0); rule >= 0; rule = sieved.nextSetBit(rule + 1)) {
+        dueErrorNs =
+            Math.max(dueErrorNs, rings.worstErrorNs(rule, extent.cutNs(), extent.stopNs()));
+      }
     }
-    PassTimes times = PassTimes.of(pass, window, rings.worstErrorNs());
+    PassTimes times = PassTimes.of(pass, window, dueErrorNs);
     long untilNs = times.untilNs();
     int grade = ErrorGrade.of(Math.max(matches.mostEarlyNs, matches.mostLateNs));
     engine.races().noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
@@ -209,10 +216,9 @@ final class SievePass {
   /** The engine gets the timers that do something, and all that may race with what is unseen. */
   private void handOverDue(FamilyTerms terms, PassTimes times) {
     long cutNs = times.cutNs();
-    int errorNs = rings.worstErrorNs();
-    int usualNs = Math.min(errorNs, RingStore.MOST_ERROR_NS);
+    int usualNs = Math.min(dueErrorNs, RingStore.MOST_ERROR_NS);
     long settledNs = Math.clamp(Times.plus(times.settledNs(), -usualNs), cutNs, times.untilNs());
-    long surelyNs = Math.clamp(Times.plus(times.settledNs(), -errorNs), cutNs, settledNs);
+    long surelyNs = Math.clamp(Times.plus(times.settledNs(), -dueErrorNs), cutNs, settledNs);
     for (long rest = terms.active; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       int rule = terms.rule(member);
