@@ -165,7 +165,9 @@ final class Intake {
       readAgain();
     }
     long maxBytes = shareBytes + busyBytes();
-    inbox.release(cutNs, maxBytes);
+    // A copy that is behind has its lanes' whole windows here, and then none of them is on its way.
+    long arrivedBytes = lanes.values().stream().mapToLong(LaneInput::unackedBytes).sum();
+    inbox.release(cutNs, maxBytes, arrivedBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
     // A larger window brings more recent bytes, so all the lanes' windows need one bound.

@@ -149,6 +149,11 @@ final class LaneInput {
         judgedNs);
   }
 
+  /** How much of the lane's window is taken by batches that have arrived. */
+  long unackedBytes() {
+    return unackedBytes;
+  }
+
   long nextOffset() {
     return nextOffset;
   }

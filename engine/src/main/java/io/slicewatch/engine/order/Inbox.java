@@ -221,6 +221,11 @@ public final class Inbox {
    * @param cutNs for each rule, its least cut in any sink that still reads this inbox
    */
   public void release(IntToLongFunction cutNs, long maxBytes) {
+    release(cutNs, maxBytes, 0);
+  }
+
+  /** The same, where {@code paidBytes} of what is held count against another budget. */
+  public void release(IntToLongFunction cutNs, long maxBytes, long paidBytes) {
     long leastNs = Long.MAX_VALUE;
     long leadNs = Long.MIN_VALUE;
     for (int rule = 0; rule < program.rules().size(); rule++) {
@@ -230,7 +235,7 @@ public final class Inbox {
     }
     release(lookBackNs(leastNs));
     passes.fit(maxBytes);
-    if (held.memoryBytes() > maxBytes) {
+    if (held.memoryBytes() - paidBytes > maxBytes) {
       // A window of its own, since this one may grow far larger than any that is applied.
       held.fit(maxBytes, leadNs, () -> neededAfterNs(cutNs), new Window(sources));
     }
