@@ -40,4 +40,6 @@ The last won. A failure under a mark is a suspect, and is held back by the gap i
 | One | 110 to 129 ns | 395 to 439 ns |
 | 100,000, each with five origins a second | 193 to 208 ns | 2,063 to 2,209 ns |
 
-The aim was three plain steps, which this misses.
+The aim was three plain steps, which this misses. With 100,000 keys, a third of the samples are in the map, which fetches one key at a time and misses the cache on each: it compares a copy of the key,
+copies the value, and settles its queue of expiry. Rows fetch a block's keys together. A key here also keeps three origins, since they come faster than a second, and the engine took 618 bytes for each.
+Windows use the same map, so fetching ahead in it is the next thing to try for both.

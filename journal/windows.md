@@ -29,6 +29,9 @@ or lies within the bounds of the far end. In a rule with no instances it goes on
 4 of the first 250 seeds then failed, all for one cause. If a window could decide any `set` or arrow of a rule, every step with an open range put the
 instance in doubt, often for ever, though that step's own lines could only fail. Now only an event whose own lines a window steers does so.
 
+A later seed found that an entry kept one bound, the larger of its two. An event that a tag had lifted by 550 ms was so taken to be perhaps 550 ms later too,
+and to be in windows that it had left. An entry now keeps both.
+
 ## Cost
 
 Processor time for an event, in one engine with no sieve, at a million events a second of trace time and in blocks of 1,024.

@@ -122,9 +122,7 @@ final class RuleWindows {
       } else {
         if (intake != null && own > 0) {
           log.add(
-              step.timeNs,
-              step.errorNs(),
-              intake.field() < 0 ? 0 : Varints.readSigned(bytes, offsets[intake.field()]));
+              step, intake.field() < 0 ? 0 : Varints.readSigned(bytes, offsets[intake.field()]));
         }
         step.ends[window] = log.size();
       }

@@ -183,7 +183,7 @@ final class StepRanges {
     long earliestNs = step.earliestNs;
     long latestNs = step.latestNs;
     for (long entry = log.firstFrom(step.timeNs - log.worstErrorNs, own); entry < own; entry++) {
-      latestNs = Math.max(latestNs, log.timeNs(entry) + log.errorNs(entry));
+      latestNs = Math.max(latestNs, log.latestNs(entry));
     }
     for (WindowStep later : laterRacers().filter(each -> each.hasEntered(0)).toList()) {
       earliestNs = Math.min(earliestNs, later.earliestNs);
@@ -219,11 +219,10 @@ final class StepRanges {
   }
 
   private static boolean mayBeInside(WindowLog log, long entry, long earliestNs) {
-    return log.timeNs(entry) + log.errorNs(entry)
-        >= Times.plus(earliestNs, -log.window.durationNs());
+    return log.latestNs(entry) >= Times.plus(earliestNs, -log.window.durationNs());
   }
 
   private static boolean isInside(WindowLog log, long entry, long latestNs) {
-    return log.timeNs(entry) - log.errorNs(entry) >= Times.plus(latestNs, -log.window.durationNs());
+    return log.earliestNs(entry) >= Times.plus(latestNs, -log.window.durationNs());
   }
 }

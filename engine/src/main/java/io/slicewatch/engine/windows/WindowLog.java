@@ -18,7 +18,9 @@ import java.util.function.IntFunction;
  */
 final class WindowLog {
   private static final int TIME = 0;
-  private static final int ERROR = 1;
+
+  /** How much later an entry may truly be, above how much earlier. */
+  private static final int BOUNDS = 1;
 
   /** A max has its value here, and a sum has four running totals from here. */
   private static final int VALUE = 2;
@@ -64,16 +66,21 @@ final class WindowLog {
     return entries.get(entry, TIME);
   }
 
-  long errorNs(long entry) {
-    return entries.get(entry, ERROR);
+  long earliestNs(long entry) {
+    return timeNs(entry) - (int) entries.get(entry, BOUNDS);
   }
 
-  void add(long timeNs, long errorNs, long value) {
+  long latestNs(long entry) {
+    return timeNs(entry) + (entries.get(entry, BOUNDS) >>> Integer.SIZE);
+  }
+
+  void add(WindowStep step, long value) {
     long entry = size();
     entries.grow();
-    entries.set(TIME, timeNs);
-    entries.set(ERROR, errorNs);
-    worstErrorNs = Math.max(worstErrorNs, errorNs);
+    entries.set(TIME, step.timeNs);
+    entries.set(
+        BOUNDS, (step.latestNs - step.timeNs) << Integer.SIZE | (step.timeNs - step.earliestNs));
+    worstErrorNs = Math.max(worstErrorNs, step.errorNs());
     if (window.kind() == Window.Kind.SUM) {
       for (int column = 0; column < SUM_COLUMNS; column++) {
         long half = column % 2 == 0 ? value >> Integer.SIZE : value & 0xFFFF_FFFFL;

@@ -56,6 +56,18 @@ class WindowScenariosTest extends StampedScenarios {
   }
 
   @Test
+  void aLiftedEventMayBeEarlierButNoLater() {
+    emit(1000, 2, "x", "a", 150);
+    lifted(600);
+    emit(4300, 2, "y", "a", 51);
+    emit(4500, 2, "y", "a", 1);
+    emit(5300, 2, "y", "b");
+    assertThat(failures(SUM)).containsExactly("violation 4300", "suspect 4500");
+    assertThat(failures(stateless("sum(a.n)", "on b if w < 100")))
+        .containsExactly("violation 5300");
+  }
+
+  @Test
   void oneSourcesBurstIsInOrder() {
     IntStream.range(0, 4).forEach(_ -> emit(1000, 2, "x", "a", 60));
 
