@@ -12,7 +12,7 @@ These were weighed by reasoning. The aim was that lanes, shards and the engine k
 | Question | Lost | Chosen |
 |---|---|---|
 | Where is a rule's team kept? | A field in rules and verdicts, which changes every stored format that has a rule | In its name, `cards.sound`. No older name has a dot, so IDs and stored verdicts are as they were |
-| And a file's? | `cards/main.rules`, which the first release may have stored as a path | `@cards/main.rules` |
+| And a file's? | `cards/main.rules`, which the first release may have stored as a path | `@cards/main.rules`. If it stored even that, the path is read as `./@cards/main.rules` |
 | Who adds the team to the name? | Rewriting the user's text, which moves the columns of errors and spoils `show` and `diff` | The parser. It also takes `rule cards.sound`, since an old change is stored as one text with all its edited rules |
 | Who owns an event type? | A table of owners, with identical copies allowed elsewhere. Every copy would then stop the owner's next edit, and the table could disagree with the files | The one team whose files declare it. There is nothing to store, restore or race |
 | Where are a token's limits? | In the map, which a node may have an old copy of | Signed into the token. A plain token's text is unchanged |

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.map;
 
+import io.slicewatch.rules.TeamNames;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -46,8 +49,17 @@ public record Change(
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  /** Earlier releases stored no early stops, suspensions or level. */
+  /**
+   * Earlier releases stored no early stops, suspensions or level. They had no teams either, so a
+   * path of theirs that looks like a team's file is spelt another way.
+   */
   public Change {
+    if (!placesByOwnKey) {
+      Map<String, String> files = new LinkedHashMap<>();
+      ruleFiles.forEach(
+          (path, text) -> files.put(TeamNames.teamOfFile(path).isEmpty() ? path : "./" + path, text));
+      ruleFiles = Collections.unmodifiableMap(files);
+    }
     level = Math.max(level, Release.FIRST_LEVEL);
     earlyStopsNs = Objects.requireNonNullElse(earlyStopsNs, Map.of());
     suspended = Objects.requireNonNullElse(suspended, Map.of());
