@@ -56,8 +56,8 @@ public record Change(
   public Change {
     if (!placesByOwnKey) {
       Map<String, String> files = new LinkedHashMap<>();
-      ruleFiles.forEach(
-          (path, text) -> files.put(TeamNames.teamOfFile(path).isEmpty() ? path : "./" + path, text));
+      ruleFiles.forEach((path, text) ->
+          files.put(TeamNames.teamOfFile(path).isEmpty() ? path : "./" + path, text));
       ruleFiles = Collections.unmodifiableMap(files);
     }
     level = Math.max(level, Release.FIRST_LEVEL);

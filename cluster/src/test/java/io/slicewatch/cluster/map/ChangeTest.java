@@ -12,7 +12,10 @@ class ChangeTest {
 
   @Test
   void aPathThatAnEarlierReleaseStoredIsNoTeams() {
-    Change old = new Change(0, FILES, null, Set.of(), Map.of(), Map.of(), false, 0, Set.of(), true, false, false, null, 0);
+    Change old =
+        new Change(
+            0, FILES, null, Set.of(), Map.of(), Map.of(), false, 0, Set.of(), true, false, false,
+            null, 0);
 
     assertThat(TeamNames.filesOf(TeamNames.NONE, old.ruleFiles()))
         .isEqualTo(Map.of("./@cards/main.rules", "event a(k: key)"));
