@@ -524,7 +524,8 @@ public final class Session extends Party {
   private void onAck(Reply.Ack ack) {
     boolean wasWaiting = isHalfUnacknowledged();
     acknowledge(ack.nextSequence(), ack.refusedCount());
-    if (ack.clock().equals(ClockReading.NONE) || (connection != null && connection.answersSeldom())) {
+    if (ack.clock().equals(ClockReading.NONE)
+        || (connection != null && connection.answersSeldom())) {
       ackRequests.cameUnasked();
     }
     if (isAwaited() || wasWaiting) {
