@@ -70,6 +70,55 @@ With both, the lanes took 0.3 of a core in such a stretch, in one run each with 
 
 **A failure:** the first edge-triggered build hung with a slow reader. Netty's `EpollIoOps.with` returns its receiver if the two share any bit, and both had the edge's.
 
+## The second pass
+
+The budget for everything outside the shards was 1,100 ns an event, at 50 events a second for each source. It is missed.
+
+**Method.** Two nodes on two cores of a busy machine, with 500,000 events/s from 10,000 sources on three more, which is each node's share of 1M events/s on four. Their dispatchers were patched to hand the shards empty batches, or
+the cores would not have been enough. So there were no verdicts, and the caches were warmer than they really are. 25 to 30 s of warm-up and 12 s under async-profiler, one run each. Stages that did not change moved by about 10%.
+The first column is of whole nodes at 300,000 events/s, so only its first rows compare with the others.
+
+| Ns an event | Before | [Tentative frames](tentative-frames.md) | Fewer wake-ups | All of the changes below |
+|---|---|---|---|---|
+| Writing to sources | 411 | 277 | 257 | 169 |
+| Reading from them | 205 | 148 | 125 | 121 |
+| Epoll and pacing | 209 | 109 | 98 | 88 |
+| Sessions | 142 | 104 | 85 | 73 |
+| Checking events | 114 | 137 | 135 | 122 |
+| Routing | 198 | 248 | 238 | 213 |
+| Ticks and messages | | 234 | 212 | 159 |
+| Links | | 204 | 201 | 154 |
+| Disk | | 229 | 183 | 94 |
+| Services, HTTP, control and the collector | | 193 | 165 | 137 |
+| **All** | | **1,882** | **1,699** | **1,332** |
+
+A source now causes 2.2 reads and 0.5 writes a second, where it caused about 4 and 2. The nodes make 3.5 system calls a second for each source, all told. What each change gains is read from the frames that it touches.
+
+| Change | Gain |
+|---|---|
+| An acknowledgement every 2.5 s, not 1.5 | 80 ns |
+| Acknowledgements that need no commit count against a lane's being quiet. I had forgotten that, so each flush got an entry of its own | Most of the last fall in disk and links. It only undid my own mistake |
+| The pause before a scrub follows the log's size. The first had come after a minute, whatever the size | 33 to 80 ns, in a run's second minute only |
+| The dispatcher and the verdict relay run on a link's thread | About 20 ns |
+| A write and its sync are one operation, and their thread is woken outside the lock | A seventh of the disk's context switches |
+| The boot's ID is read once, and a reading of the clock looks at it twice and not seven times | About 20 ns |
+| A head every 64 MiB, not 16, since a backup no longer replays from one | About 15 ns |
+| Rows of up to 56 bytes are copied as words, not 40. A quarter have a tag, and the branch could not be predicted | 15 to 20 ns |
+| No search for sources to name, if an inbox knows all of a delivery's | Up to 15 ns, once it has met them |
+| Verdicts' messages travel by position | About 10 ns, on paper |
+| `SO_RCVLOWAT` while a large frame is half read | None that could be seen on loopback, whose packets are 64 KiB. It is kept for real networks, where it was not measured |
+| A rise of credit goes only to a source that needs it, and takes its acknowledgement along | Not timed. Under pressure, credit and acknowledgements had been a quarter of the lanes' threads |
+
+**What is left is mostly waking up.** Four nodes exchange 1,450 messages a second whatever the rate, and each wakes three threads whose caches are cold. That and the syncs take about half a core in all.
+
+| Tried or weighed | |
+|---|---|
+| Padding each write to whole blocks | A write and sync of 500 KB took 279 and 317 µs against 387 and 406. That is 16 ns an event, and files would end in zeros |
+| That, over a reused file | 248 and 262 µs. A sync of 1.5 KB still takes 135 to 207, so only fewer syncs would matter |
+| One thread for all of a small node's logs and links | On paper, 100 to 200 ns. But it would need a whole core at 2M events/s after a failover, and a feed's turn would delay every commit |
+| Gathering verdicts for 15 ms before their sync | On paper, 20 ns, and every alert would wait |
+| One `arraycopy` of at least 64 bytes for each row | No faster than the branch that it removed |
+
 ## Not done
 
 | | |

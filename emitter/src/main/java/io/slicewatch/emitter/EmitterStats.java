@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 /**
- * What the cluster has answered for so far. The counts trail {@code emit} by about a second.
+ * What the cluster has answered for so far. The counts trail {@code emit} by one to three seconds.
  *
  * @param accepted events that are durable on two nodes
  * @param dropped events that {@code emit} dropped, which are gaps
