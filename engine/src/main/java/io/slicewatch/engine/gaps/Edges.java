@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -36,6 +38,7 @@ final class Edges {
   private final Cases cases;
   private final Ledger ledger;
   private final Supplier<RaceFacts> races;
+  private final Map<Long, Boolean> areSumsByTypes = new HashMap<>();
 
   /** The time of the last notice, and the horizon for which {@link #isStartNear} holds. */
   private long noticeNs = Long.MIN_VALUE;
@@ -100,6 +103,17 @@ final class Edges {
         .filter(start -> !isSequel(start, timeNs))
         .reduce(Cause::join)
         .orElse(null);
+  }
+
+  /** Whether an event leaves an instance the same whether hidden ones come before it or after. */
+  boolean commutes(int trigger, Cause hidden) {
+    RuleShape shape = cases.shape();
+    return shape.version.variables().count() > 0
+        && shape.masks.length == 1
+        && !shape.version.hasWindows() && !shape.readsTime
+        && areSumsByTypes.computeIfAbsent(
+            hidden.types() | shape.typeBit(trigger),
+            types -> races().areSums(shape.writersOf(types)));
   }
 
   /** Whether an overflow of the same types goes on at a step, so that a start adds nothing. */

@@ -200,6 +200,10 @@ public final class RuleShape {
     return bits;
   }
 
+  int[] writersOf(long types) {
+    return Arrays.stream(writers).filter(trigger -> (typeBit(trigger) & types) != 0).toArray();
+  }
+
   /** The bits of the types that must be allowed for inside a gap. */
   long hiddenBy(Gap gap) {
     return unsettlesOrder(gap) ? Cause.ALL_TYPES : writerBits(gap.types());
@@ -440,8 +444,7 @@ public final class RuleShape {
 
   /** Whether events of some types can give a whole binding an instance. */
   boolean mayCreate(long types) {
-    return Arrays.stream(writers)
-        .filter(trigger -> isFull(trigger) && (typeBit(trigger) & types) != 0)
+    return Arrays.stream(writersOf(types)).filter(this::isFull)
         .anyMatch(trigger -> states(true).changed(States.ABSENT, trigger) != 0);
   }
 

@@ -218,7 +218,7 @@ final class Tracker {
     }
     Binding binding = event.binding();
     boolean hasRival = edges.hasRival(binding, event);
-    opensAll |= coming != null;
+    opensAll |= coming != null && !edges.commutes(trigger, coming);
     opensAll |=
         hasRival
             && (isPartialWriter

@@ -296,6 +296,11 @@ final class Commutation {
     return state >= 0 && sumTargets[trigger][rule.writtenState(state)] != NOT_A_SUM;
   }
 
+  boolean areSums(int[] triggers) {
+    return IntStream.range(0, text.states().size())
+        .allMatch(state -> isSum(triggers[0], state) && keepCommuting(triggers, state));
+  }
+
   /** Whether a sum adds the same whether or not it fails, and so cannot be refused. */
   boolean alwaysAdds(int trigger, int state) {
     return lines(trigger, state).stream()

@@ -70,6 +70,11 @@ public final class RaceFacts {
         && judge.hasRacer(races, binding, event, timeNs, false, racers);
   }
 
+  /** Whether the events of some triggers only add to totals, and come to the same in any order. */
+  public boolean areSums(int[] triggers) {
+    return races != null && races.commutation().areSums(triggers);
+  }
+
   /** Whether a later event that can change a binding may have come before an exact deadline. */
   public boolean mayBeOvertaken(Binding binding, long deadlineNs) {
     return races != null && judge != null && judge.mayBeOvertaken(races, binding, deadlineNs);
