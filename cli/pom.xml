@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.slicewatch</groupId>
     <artifactId>slicewatch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>slicewatch-cli</artifactId>
   <description>The slicewatch command.</description>
@@ -23,6 +23,10 @@
     <dependency>
       <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.github.java-diff-utils</groupId>
+      <artifactId>java-diff-utils</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -2,15 +2,19 @@ package io.slicewatch.reference;
 
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -31,6 +35,11 @@ public final class RandomRules {
   private final Map<String, Map<String, FieldType>> events = new LinkedHashMap<>();
   private final Map<String, Map<String, FieldType>> optionalFields = new HashMap<>();
   private final Map<String, String> conditions = new HashMap<>();
+
+  /** By event, its look-ups as text, and the fields that they give it. */
+  private final Map<String, String> lookups = new HashMap<>();
+
+  private final Map<String, Set<String>> lookedUp = new HashMap<>();
   private boolean rounds;
   private boolean usesAll;
   private boolean favoursWindows;
@@ -86,6 +95,48 @@ public final class RandomRules {
     return withWholeLanguage();
   }
 
+  /** Has most events look up keys and values in earlier types, so that chains form too. */
+  public RandomRules withLookups() {
+    List<String> names = List.copyOf(events.keySet());
+    for (int event = 1; event < names.size(); event++) {
+      for (int i = random.nextInt(3); i > 0 || (lookups.isEmpty() && i == 0); i--) {
+        addLookup(names.get(event), pick(names.subList(0, event)));
+      }
+    }
+    return this;
+  }
+
+  private void addLookup(String event, String origin) {
+    Map<String, FieldType> own = Objects.requireNonNull(events.get(event));
+    Map<String, FieldType> theirs = Objects.requireNonNull(events.get(origin));
+    List<String> shared =
+        KEYS.stream().filter(own::containsKey).filter(theirs::containsKey).toList();
+    StringJoiner taken = new StringJoiner(", ");
+    for (String field : shared.isEmpty() ? Set.<String>of() : theirs.keySet()) {
+      FieldType type = VALUES.getOrDefault(field, FieldType.KEY);
+      String as =
+          !own.containsKey(field)
+              ? field
+              : type == FieldType.KEY ? "other" : type == FieldType.INT ? "m" : field;
+      if (!own.containsKey(as) && random.nextInt(4) > 0) {
+        taken.add(as.equals(field) ? field : field + " as " + as);
+        own.put(as, type);
+        lookedUp.computeIfAbsent(event, _ -> new HashSet<>()).add(as);
+        if (optionalFields.getOrDefault(origin, Map.of()).containsKey(field)) {
+          optionalFields.computeIfAbsent(event, _ -> new LinkedHashMap<>()).put(as, type);
+        }
+      }
+    }
+    if (taken.length() > 0) {
+      String by = random.nextInt(4) == 0 ? String.join(", ", shared) : pick(shared);
+      lookups.merge(
+          event,
+          " with %s from last %s by %s within %dms"
+              .formatted(taken, origin, by, tickMs * random.nextInt(2, 60)),
+          String::concat);
+    }
+  }
+
   /** Takes back the events' conditions, for a caller that must see every event. */
   public RandomRules withoutConditions() {
     conditions.clear();
@@ -123,9 +174,14 @@ public final class RandomRules {
     events.forEach((name, fields) -> {
       StringJoiner line = new StringJoiner(", ", "event " + name + "(", ")");
       Map<String, FieldType> optional = optionalFields.getOrDefault(name, Map.of());
-      fields.forEach((field, type) ->
+      Map<String, FieldType> own = new LinkedHashMap<>(fields);
+      own.keySet().removeAll(lookedUp.getOrDefault(name, Set.of()));
+      own.forEach((field, type) ->
           line.add(field + (optional.containsKey(field) ? ": optional " : ": ") + spell(type)));
-      text.append(line).append(conditions.getOrDefault(name, "")).append('\n');
+      text.append(line)
+          .append(conditions.getOrDefault(name, ""))
+          .append(lookups.getOrDefault(name, ""))
+          .append('\n');
     });
     return text.toString();
   }
@@ -135,8 +191,10 @@ public final class RandomRules {
     for (int attempt = 1; ; attempt++) {
       String text = new Draft().write(name);
       try {
-        RuleSet.compile(declarations() + text);
-        return text;
+        Rule rule = RuleSet.compile(declarations() + text).rules().getFirst();
+        if (lookups.isEmpty() || !rule.lookups().isEmpty() || random.nextInt(8) == 0) {
+          return text;
+        }
       } catch (RuleException refused) {
         if (attempt == ATTEMPTS) {
           throw new IllegalStateException("no draft compiles:\n" + declarations() + text, refused);
@@ -177,7 +235,7 @@ public final class RandomRules {
     private final Map<String, FieldType> variables = new LinkedHashMap<>();
     private final List<String> usable = new ArrayList<>();
     private final List<String> readers = new ArrayList<>();
-    private final int stateCount = random.nextInt(1, favoursWindows ? 3 : 6);
+    private final int stateCount = random.nextInt(1, favoursWindows || !lookups.isEmpty() ? 3 : 6);
     private final boolean arithmetic = random.nextBoolean();
 
     /** Whether the rule keeps a time in the variable {@code t}, and computes deadlines. */
@@ -198,6 +256,12 @@ public final class RandomRules {
       events.forEach(this::consider);
       if (favoursWindows && usable.size() > 1 && random.nextBoolean()) {
         usable.subList(1, usable.size()).clear();
+      }
+      if (!lookups.isEmpty() && usable.size() > 2 && random.nextInt(4) > 0) {
+        // A gap of a type that is only looked up must cause doubt by that alone.
+        usable.removeFirst();
+        Collections.shuffle(usable, random);
+        usable.subList(2, usable.size()).clear();
       }
       String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
       if (usesAll && !variables.isEmpty() && body.length() % 2 == 0) {

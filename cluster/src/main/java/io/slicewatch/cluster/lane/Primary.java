@@ -121,7 +121,9 @@ final class Primary implements ClientListener {
       passLoss(resumeNs);
     }
     majority = new Majority(context, clock);
-    watch = new Watch(context, services, draft.state(), gaps, majority, newLane);
+    watch =
+        new Watch(
+            context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     registry = new Registry(draft, watch, gaps, bridges);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
@@ -155,7 +157,7 @@ final class Primary implements ClientListener {
             refusedPosts);
     forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
-    standbys = new StandbyRoll(context, map, lane);
+    standbys = new StandbyRoll(context, map, lane, log);
 
     feed =
         new Feed(
@@ -392,6 +394,11 @@ final class Primary implements ClientListener {
     if (draft.size() >= entryBytes) {
       draft.frontier(draft.state().frontier());
     }
+  }
+
+  /** Notes a reply that needed no commit, since a lane that has many is not quiet. */
+  void countReply() {
+    prompter.replyWaits(false);
   }
 
   void afterCommit(Runnable reply) {

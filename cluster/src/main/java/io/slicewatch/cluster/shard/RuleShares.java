@@ -1,11 +1,18 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * than its events and instances account for. So a great many deadlines or children, which end, are
  * no runaway, and nor is a rule that merely has more events than the cluster can check. Those slow
  * the lanes down instead, and lose nothing.
+ *
+ * <p>A node that is out of memory stops every rule. If that lasts, and one rule has most of the
+ * instances, the others are not kept waiting for it.
  */
 final class RuleShares {
   /** A rule that is this far behind its own frontier slows the lanes down, or is suspended. */
@@ -24,22 +34,47 @@ final class RuleShares {
   /** A copy takes in little more than it has judged, so only a rule on its own lags by this. */
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Time for idle rows to reach the disk, and for ranges to move to nodes that have room. */
+  private static final long MOST_FULL_NS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final double LARGEST_PART = 0.75;
+
+  /** With fewer than this in a copy, a rule is not what has filled its node. */
+  private static final long MANY_INSTANCES = 10_000;
+
+  private static final String RAN_AWAY = "it fell 30 s behind, with more work than a rule's share";
+  private static final String FILLED_MEMORY =
+      "it had over three quarters of the instances in a shard that was out of memory for 60 s";
+
   private static final long MOST_STEPS_EACH = 100;
   private static final long SPARE_STEPS = 100_000;
 
   /**
    * A rule at one report.
    *
+   * @param stepsAtPace its steps a second, less those with which it caught up
    * @param spareSteps how many more it may take, while it stays behind, without running away
    * @param lostNs how much further it has fallen behind, in the periods in which it could work
    */
   private record Account(
-      RuleStats stats, long cutNs, double stepsPerSecond, long spareSteps, long lostNs) {}
+      RuleStats stats,
+      long cutNs,
+      double stepsPerSecond,
+      double stepsAtPace,
+      long spareSteps,
+      long lostNs) {
+    long instances() {
+      return LongStream.of(stats.byState()).sum();
+    }
+  }
 
   private Map<Integer, Account> accounts = Map.of();
 
-  /** Takes stock after some time, and returns the names of the rules to suspend. */
-  List<String> review(Engine engine, Frontiers frontiers, long elapsedNs) {
+  private long fullNs;
+
+  /** Takes stock after some time, and returns the rules to suspend, each with its reason. */
+  Map<String, String> review(
+      Engine engine, Frontiers frontiers, boolean isOutOfMemory, long elapsedNs) {
     Map<Integer, Account> next = new HashMap<>();
     for (RuleStats stats : engine.stats()) {
       long cutNs = Math.max(0, engine.cutNs(stats.rule()));
@@ -47,14 +82,31 @@ final class RuleShares {
       next.put(stats.rule(), after(accounts.get(stats.rule()), stats, cutNs, isBehind, elapsedNs));
     }
     accounts = next;
-    return next.values().stream()
-        .filter(each -> each.spareSteps < 0 && each.lostNs > MOST_LAG_NS - BEHIND_NS)
-        .map(each -> engine.program().rule(each.stats.rule()))
-        .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
-        .map(rule -> rule.name())
-        .distinct()
-        .sorted()
-        .toList();
+    fullNs = isOutOfMemory ? fullNs + elapsedNs : 0;
+    Map<String, String> reasons = new TreeMap<>();
+    Map<String, Long> instances = new TreeMap<>();
+    for (Account each : next.values()) {
+      RuleVersion rule = engine.program().rule(each.stats.rule());
+      if (rule.untilNs() == Long.MAX_VALUE) {
+        instances.merge(rule.name(), each.instances(), Long::sum);
+        if (each.spareSteps < 0 && each.lostNs > MOST_LAG_NS - BEHIND_NS) {
+          reasons.put(rule.name(), RAN_AWAY);
+        }
+      }
+    }
+    if (fullNs > MOST_FULL_NS
+        && engine.program().latest().rules().size() > 1
+        && !isFullOfDoubt(engine)) {
+      long all = next.values().stream().mapToLong(Account::instances).sum();
+      instances.values().removeIf(count -> count < MANY_INSTANCES || count <= LARGEST_PART * all);
+      instances.keySet().forEach(rule -> reasons.put(rule, FILLED_MEMORY));
+    }
+    return reasons;
+  }
+
+  /** Doubt follows from faults, and dismissing their gaps frees it with no instance lost. */
+  private static boolean isFullOfDoubt(Engine engine) {
+    return engine.gaps().bytes() > engine.bytes() / 2;
   }
 
   private static Account after(
@@ -62,9 +114,11 @@ final class RuleShares {
     long steps = before == null ? 0 : stats.steps() - before.stats.steps();
     long matches = before == null ? 0 : stats.matches() - before.stats.matches();
     double perSecond = (double) Math.max(0, steps + matches) * 1e9 / (double) elapsedNs;
+    long judgedNs = before == null ? 0 : cutNs - before.cutNs;
+    double atPace = perSecond * (double) elapsedNs / (double) Math.max(elapsedNs, judgedNs);
     if (before == null || !isBehind) {
       long spareSteps = SPARE_STEPS + MOST_STEPS_EACH * LongStream.of(stats.byState()).sum();
-      return new Account(stats, cutNs, perSecond, spareSteps, 0);
+      return new Account(stats, cutNs, perSecond, atPace, spareSteps, 0);
     }
     // With no step it waited, as for the verdict log, and that is not its own doing.
     long lostNs = (steps > 0 ? elapsedNs : 0) - (cutNs - before.cutNs);
@@ -72,8 +126,30 @@ final class RuleShares {
         stats,
         cutNs,
         perSecond,
+        atPace,
         before.spareSteps + MOST_STEPS_EACH * matches - steps,
         Math.max(0, before.lostNs + lostNs));
+  }
+
+  /** What the rules of metered teams used at the last review. */
+  Map<String, ShardLoad.RuleUse> useByRule(Program program, Settings settings) {
+    Set<String> metered =
+        TeamSettings.allIn(settings).stream()
+            .filter(TeamSettings::isMetered)
+            .map(TeamSettings::name)
+            .collect(Collectors.toSet());
+    Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
+    for (Account account : accounts.values()) {
+      RuleVersion rule = program.rule(account.stats.rule());
+      if (rule.untilNs() == Long.MAX_VALUE && metered.contains(TeamNames.teamOf(rule.name()))) {
+        uses.merge(
+            rule.name(),
+            new ShardLoad.RuleUse(account.instances(), Math.round(account.stepsAtPace)),
+            ShardLoad.RuleUse::plus);
+      }
+    }
+    uses.values().removeIf(new ShardLoad.RuleUse(0, 0)::equals);
+    return uses;
   }
 
   boolean runsAway(int rule) {

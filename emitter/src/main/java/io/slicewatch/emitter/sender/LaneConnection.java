@@ -40,6 +40,7 @@ final class LaneConnection implements Platform.Listener {
   /** Another node may name a new primary a moment before that says so itself. */
   private static final long PROMOTION_IS_AWAITED_NS = 400_000_000;
 
+  private static final long MOST_UNASKED_NS = 1_500_000_000L;
   private static final long ASK_TIME_AFTER_NS = 2_000_000_000L;
   private static final long DETOUR_AFTER_NS = 3_000_000_000L;
   private static final long TRIAL_NS = 2_000_000_000L;
@@ -78,6 +79,10 @@ final class LaneConnection implements Platform.Listener {
   private long awaitingSinceNs;
   private long heardNs;
   private long acknowledgedNs;
+
+  /** What {@link #answersSeldom} said at the last acknowledgement. */
+  private boolean wasSeldom;
+
   private boolean hasAnswered;
   private boolean isWelcomed;
   private boolean isDetour;
@@ -128,6 +133,21 @@ final class LaneConnection implements Platform.Listener {
   /** Returns the latest time of a record that the lane will take at present. */
   long creditNs() {
     return creditNs;
+  }
+
+  /** Returns the time between frames. */
+  long periodNs() {
+    return periodNs;
+  }
+
+  /** Returns whether the lane has asked for fewer frames, as it does if they are its main cost. */
+  boolean isCrowded() {
+    return periodNs > Protocol.PERIOD_NS;
+  }
+
+  /** Returns whether its sources leave longer than usual between acknowledgements. */
+  boolean answersSeldom() {
+    return isCrowded() && !standby.parkedAt().isEmpty();
   }
 
   boolean isCongested() {
@@ -242,9 +262,15 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  /** Returns the time since an answer, as if the next had been asked for within a second. */
+  private long quietSinceNs(long answeredNs) {
+    long nowNs = platform.monotonicNs();
+    long unaskedNs = (awaitsReply ? awaitingSinceNs : nowNs) - answeredNs - LONGEST_PERIOD_NS;
+    return nowNs - answeredNs - (wasSeldom ? Math.max(0, Math.min(unaskedNs, MOST_UNASKED_NS)) : 0);
+  }
+
   private void doubtPrimary() {
-    if (standby.parkedAt().isEmpty()
-        || platform.monotonicNs() - acknowledgedNs > STANDBY_IS_TRUSTED_NS) {
+    if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
       sender.directory().refresh(address);
     }
   }
@@ -300,9 +326,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean awaitsPromotion() {
-    return !address.isEmpty()
-        && address.equals(standby.parkedAt())
-        && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
+    return standby.leadsTo(address) && platform.monotonicNs() - heardNs < PROMOTION_IS_AWAITED_NS;
   }
 
   /**
@@ -335,7 +359,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private boolean isUnheardFor(long durationNs) {
-    return (socket == null || awaitsReply) && platform.monotonicNs() - heardNs >= durationNs;
+    return (socket == null || awaitsReply) && quietSinceNs(heardNs) >= durationNs;
   }
 
   private void takeRoute(SideConnection answered, Reply reply) {
@@ -371,6 +395,7 @@ final class LaneConnection implements Platform.Listener {
       // Even a lane that can commit nothing tells the time, its credit and its backup.
       awaitsReply &=
           reply instanceof Reply.Time
+              || reply instanceof Reply.SendAgain
               || reply instanceof Reply.Credit
               || reply instanceof Reply.StandByAt;
       dispatch(reply);
@@ -392,6 +417,7 @@ final class LaneConnection implements Platform.Listener {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
       acknowledgedNs = heardNs;
+      wasSeldom = answersSeldom();
       observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;
@@ -402,10 +428,12 @@ final class LaneConnection implements Platform.Listener {
         reportStandby();
       }
     } else if (reply instanceof Reply.StandByAt backup) {
-      standby.follow(backup.address());
+      standby.follow(backup);
     } else if (reply instanceof Reply.Time time) {
       awaitsTime = false;
       observe(time.clock());
+    } else if (reply instanceof Reply.SendAgain again) {
+      observe(again.clock());
     } else if (reply instanceof Reply.AskTime ask) {
       tellTime(ask);
     } else if (reply instanceof Reply.Move move) {

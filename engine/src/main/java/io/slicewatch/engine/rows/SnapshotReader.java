@@ -83,6 +83,9 @@ final class SnapshotReader implements Restore {
     } else if (kind == Chunks.WINDOWS) {
       engine.windows().restoreEntries(in.readBytes());
       spiller.relieveAfterEntries();
+    } else if (kind == Chunks.LOOKUPS) {
+      engine.lookups().restoreEntries(in.readBytes());
+      spiller.relieveAfterEntries();
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);
@@ -90,7 +93,7 @@ final class SnapshotReader implements Restore {
     } else if (kind == Chunks.RINGS && rings != null) {
       rings.read(in);
     } else if (in.readVarint() == rows) {
-      engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk));
+      engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk), ranges.getLast());
       gaps = new ByteWriter(0);
       codec = null;
       chunks = 0;

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the members of a family for which one key's events may race, to some effect. */
 final class Rivalries {
@@ -20,6 +21,7 @@ final class Rivalries {
   private static final int MOST_RIVALS = 64;
 
   private static final int MOST_TABLES = 256;
+  private static final int RECENT_TABLES = 31;
 
   /** By two slots, the members for which their order matters, or which they start one timer of. */
   private static final class Table {
@@ -30,12 +32,14 @@ final class Rivalries {
     long known;
 
     long concerned;
+    int slots;
   }
 
   private final RuleFamily family;
   private final IntFunction<RaceTerms> terms;
   private final Sources sources;
   private final Map<Integer, Table> tables = new HashMap<>();
+  private final @Nullable Table[] recent = new Table[RECENT_TABLES];
   private final EventBlock pair = new EventBlock(2);
 
   /** By slot, the latest that any event so far may have happened, and a bit for each grade. */
@@ -55,13 +59,14 @@ final class Rivalries {
   }
 
   private Table table(int slots, long members) {
-    Table table = tables.get(slots);
-    if (table == null) {
+    Table table = recent[slots % RECENT_TABLES];
+    if (table == null || table.slots != slots) {
       if (tables.size() == MOST_TABLES) {
         tables.clear();
       }
-      table = new Table();
-      tables.put(slots, table);
+      table = tables.computeIfAbsent(slots, _ -> new Table());
+      table.slots = slots;
+      recent[slots % RECENT_TABLES] = table;
     }
     for (long rest = members & ~table.known; rest != 0; rest &= rest - 1) {
       add(table, slots, Long.numberOfTrailingZeros(rest));
@@ -114,10 +119,10 @@ final class Rivalries {
         suspects |= latestNs[other] > earliestNs ? timed | table.ordered[other * SLOTS + slot] : 0;
       }
       suspects &= members & ~racing;
-      if (suspects != 0 && window.timesNs[position] > times.cutNs()) {
+      if (suspects != 0 && window.matches.timesNs[position] > times.cutNs()) {
         racing |= compareWithEarlier(window, i, table, suspects);
       }
-      if (window.timesNs[position] <= times.untilNs()) {
+      if (window.matches.timesNs[position] <= times.untilNs()) {
         latestNs[slot] = Math.max(latestNs[slot], window.latestNs(position));
         grades[slot] |= grade;
       }
@@ -131,7 +136,7 @@ final class Rivalries {
     int slot = RowImage.slot(origin(window, later));
     long racing = 0;
     for (int i = index - 1;
-        i >= 0 && window.timesNs[window.order[i]] + window.mostLateNs > earliestNs;
+        i >= 0 && window.matches.timesNs[window.order[i]] + window.matches.mostLateNs > earliestNs;
         i--) {
       int earlier = window.order[i];
       int cell = RowImage.slot(origin(window, earlier)) * SLOTS + slot;
@@ -148,13 +153,13 @@ final class Rivalries {
 
   /** Whether one event may have happened outside the span that a row would give the other. */
   private static boolean isUneven(MatchWindow window, int earlier, int later) {
-    return window.earliestNs(later) < window.timesNs[earlier] - errorNs(window, earlier)
-        || window.timesNs[later] + errorNs(window, later) < window.latestNs(earlier);
+    return window.earliestNs(later) < window.matches.timesNs[earlier] - errorNs(window, earlier)
+        || window.matches.timesNs[later] + errorNs(window, later) < window.latestNs(earlier);
   }
 
   private boolean isProved(MatchWindow window, int earlier, int later) {
-    window.addTo(pair, earlier);
-    window.addTo(pair, later);
+    window.matches.addTo(pair, earlier);
+    window.matches.addTo(pair, later);
     boolean isProved = RaceTerms.isProved(sources, pair, 0, 1);
     pair.clear();
     return isProved;
@@ -165,6 +170,6 @@ final class Rivalries {
   }
 
   private static int origin(MatchWindow window, int position) {
-    return window.batch(position).origin(window.match(position));
+    return window.matches.origins[position];
   }
 }

@@ -152,7 +152,12 @@ public final class Line {
     return isBare;
   }
 
-  /** Whether a step that tries this line first may be large because of a decimal's places. */
+  /** Whether a step that tries this line first may be {@linkplain Frame#isLarge large}. */
+  public boolean hasLimits() {
+    return limit != null;
+  }
+
+  /** Whether that may be because of a decimal's places. */
   public boolean limitsPlaces() {
     return limit != null && limit.limitsPlaces();
   }
@@ -175,6 +180,11 @@ public final class Line {
   /** Whether the guard, a value, the message or the deadline that follows depends on variables. */
   public boolean readsVariables() {
     return readsVariables;
+  }
+
+  /** Whether a step that tries the lines from this one may be {@linkplain Frame#isLarge large}. */
+  public boolean mayBeLarge() {
+    return limit != null;
   }
 
   /** Whether the guard, a value or the message depends on the event's fields. */

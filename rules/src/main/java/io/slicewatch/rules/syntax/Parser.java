@@ -1,6 +1,7 @@
 package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;
@@ -95,6 +96,7 @@ final class Parser {
     Token spelling = name;
     List<FieldDecl> fields = new ArrayList<>();
     Term condition = null;
+    List<Syntax.LookupDecl> lookups = new ArrayList<>();
     try {
       spelling = tokens.accept("from") ? spelling() : name;
       tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
@@ -105,16 +107,33 @@ final class Parser {
       }
       tokens.expect(")", "put ',' between fields and ')' after the last");
       condition = tokens.accept("if") ? terms.expression() : null;
-      if (tokens.at("with")) {
-        throw tokens.abandon(
-            tokens.peek(),
-            "this release has no look-ups",
-            "have the event's source send the field");
+      while (tokens.accept("with")) {
+        lookups.add(lookup());
       }
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    events.add(new EventDecl(name, spelling, fields, condition, skipped));
+    events.add(new EventDecl(name, spelling, fields, condition, lookups, skipped));
+  }
+
+  private Syntax.LookupDecl lookup() {
+    String fix = "write with FIELD from last EVENT by KEY within 30d";
+    List<Syntax.Taken> taken = new ArrayList<>();
+    do {
+      Token field = tokens.name("a field");
+      taken.add(
+          new Syntax.Taken(field, tokens.accept("as") ? tokens.name("a field's name") : field));
+    } while (tokens.accept(","));
+    tokens.expect("from", fix);
+    tokens.expect("last", fix);
+    Token origin = tokens.name("an event's name");
+    tokens.expect("by", "name the keys that both events have, as in: by order");
+    List<Token> by = new ArrayList<>();
+    do {
+      by.add(tokens.name("a key"));
+    } while (tokens.accept(","));
+    tokens.expect("within", "say how far back to look, as in: within 30d");
+    return new Syntax.LookupDecl(taken, origin, by, terms.timerDurationNs());
   }
 
   private FieldDecl field() {
@@ -157,7 +176,7 @@ final class Parser {
   }
 
   private void rule(Token start) {
-    Token name = tokens.name("a rule's name");
+    Token name = ruleName();
     List<Token> parameters = new ArrayList<>();
     tokens.expect("per", "name the key that the rule is checked for, as in 'per account'");
     do {
@@ -181,8 +200,26 @@ final class Parser {
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    String text = start.file().text().substring(start.start(), tokens.previous().end());
+    String file = start.file().text();
+    String text =
+        file.substring(start.start(), name.start())
+            + name.text()
+            + file.substring(name.end(), tokens.previous().end());
     rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
+  }
+
+  /** Reads a rule's name, and gives it with its team, which is the file's unless it is written. */
+  private Token ruleName() {
+    Token first = tokens.peek();
+    String team = TeamNames.teamOfFile(first.file().name());
+    if (first.kind() != Kind.STRING && TeamNames.isTeam(first.text()) && tokens.peek(1).is(".")) {
+      team = tokens.take().text();
+      tokens.take();
+    }
+    Token last = tokens.name("a rule's name");
+    String name = TeamNames.fullName(team, last.text());
+    return new Token(
+        last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
   }
 
   private RuleInfo info(List<Token> shown) {

@@ -17,6 +17,7 @@ import io.slicewatch.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -33,10 +34,15 @@ public final class ClusterAccess {
   private static final long FIRST_RESEND_NS = 300_000_000;
   private static final Duration MAP_CHECK = Duration.ofMillis(50);
 
+  private static final long RECENT_NS = 10_000_000;
+
+  private record DatedView(Reply.NodeView view, long askedNs) {}
+
   private final NodeRuntime runtime;
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
+  private volatile @Nullable DatedView lastReadyView;
 
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;
@@ -106,6 +112,21 @@ public final class ClusterAccess {
     return view;
   }
 
+  /** The same, but perhaps some milliseconds old, so that a stream of posts seldom asks for it. */
+  Reply.NodeView recentReadyView() {
+    long nowNs = System.nanoTime();
+    DatedView last = lastReadyView;
+    if (last == null || nowNs - last.askedNs > RECENT_NS || !isOfNewestMap(last.view)) {
+      last = new DatedView(readyView(), nowNs);
+      lastReadyView = last;
+    }
+    return last.view;
+  }
+
+  private boolean isOfNewestMap(Reply.NodeView view) {
+    return view.map() != null && view.map().version() >= map().version();
+  }
+
   /** The view of a node that knows the rules. One that is starting would seem to have none. */
   Reply.NodeView viewWithRules() {
     Reply.NodeView view = view();
@@ -128,7 +149,13 @@ public final class ClusterAccess {
     return map;
   }
 
-  /** The same, once the cluster has logs. */
+  /** A map with all that the controller had decided when this was called. */
+  public ClusterMap newestMap() {
+    control(new Request.CatchUp(), Reply.Done.class);
+    return Objects.requireNonNullElseGet(view().map(), this::map);
+  }
+
+  /** The newest map that this node has, once the cluster has logs. */
   public ClusterMap mapWithLogs() {
     ClusterMap map = map();
     if (map.logs().isEmpty()) {

@@ -139,7 +139,7 @@ final class EventRoutes {
 
   /** The time by which a post's lines are read if they have none. */
   private long untimedNs(Call call, PostOptions options, Readings rules) {
-    long nowNs = requireNonNull(cluster.readyView().services()).clock().nowNs();
+    long nowNs = requireNonNull(cluster.recentReadyView().services()).clock().nowNs();
     long waitedNs = options.onArrival() ? 0 : System.nanoTime() - call.arrival().readNs();
     return rules.untimedNs(nowNs - waitedNs);
   }
@@ -148,14 +148,16 @@ final class EventRoutes {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events = new PostedEvents(call.body(), declared, options);
     if (options.ownTimes() != null || options.types() != null) {
+      call.requireMayEmit(options.types());
       declareTypes(events, options.types(), rules);
     }
+    call.requireMayEmit(rules.knownAmong(events.schemas()));
     return events;
   }
 
   private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
-    RefusedBody body = new RefusedBody(declared, options.source());
+    RefusedBody body = new RefusedBody(declared, options.source(), call::mayEmit);
     List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
     return call.hasBody()
@@ -174,7 +176,8 @@ final class EventRoutes {
     return rules.outspelt.stream()
         .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
         .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
-        .map(declared -> new RefusedBody(declared, options.source()).read(call.body()))
+        .map(declared ->
+            new RefusedBody(declared, options.source(), call::mayEmit).read(call.body()))
         .filter(body -> !body.linesBySource().isEmpty())
         .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
         .toList();
@@ -301,7 +304,7 @@ final class EventRoutes {
   private Readings readings(int leastChange) {
     long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
     while (true) {
-      Reply.NodeView view = cluster.readyView();
+      Reply.NodeView view = cluster.recentReadyView();
       ClusterClock clock = requireNonNull(view.services()).clock();
       Readings newest = newestReadings(view);
       boolean isBehind = newest.change() < leastChange;
