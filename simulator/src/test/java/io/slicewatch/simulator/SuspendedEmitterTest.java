@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that the cluster has waited for brings no late news. */
 class SuspendedEmitterTest extends ClusterScenario {
@@ -40,6 +42,51 @@ class SuspendedEmitterTest extends ClusterScenario {
   @Test
   void norDoesOneAmongMany() {
     assertNoWithdrawals(15, 35_000, 150, 4);
+  }
+
+  /**
+   * The event is stamped 35 s early, so it is refused as late, or with a tag is dropped as well.
+   * Its source closes before any reading shows the jump, so only its bound tells when it happened.
+   * A slow source keeps that moment ahead of the frontier, where the refusal is placed.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateEventIsAGapForAllOfAWideBound(boolean hasTag) {
+    RuleSet rules = RuleSet.compile(RULES);
+    Application shop =
+        new Application(cluster, "shop", List.of(rules.event("order")), 1 << 20, 100);
+    Application bank =
+        new Application(cluster, "bank", List.of(rules.event("settle")), 1 << 20, 100);
+    Application slow =
+        new Application(cluster, "slow", List.of(rules.event("settle")), 1 << 20, 100);
+    for (Application each : List.of(shop, bank, slow)) {
+      assertThat(world.runUntil(each::isWatched, Duration.ofSeconds(10))).isTrue();
+    }
+    world.runFor(Duration.ofSeconds(2));
+    world.network().isolate(bank.host().id());
+    bank.host().suspend();
+    world.runFor(Duration.ofSeconds(35));
+    world.network().isolate(slow.host().id());
+    world.runFor(Duration.ofSeconds(5));
+    bank.host().resume();
+
+    shop.emit("order", Map.of("id", "settled"));
+    world.runFor(Duration.ofMillis(100));
+    bank.emit("settle", Map.of("id", "settled"), hasTag ? shop.tag() : Tags.NONE);
+    bank.close();
+    world.runFor(Duration.ofSeconds(1));
+    world.network().healAll();
+    world.network().isolate(slow.host().id());
+    world.runFor(Duration.ofSeconds(15));
+    world.network().healAll();
+    world.runFor(Duration.ofSeconds(30));
+    shop.emit("order", Map.of("id", "planted"));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(bank.isFinished()).isTrue();
+    assertThat(subscriber.violations())
+        .extracting(violation -> violation.binding().get("id"))
+        .containsExactly("planted");
   }
 
   private void assertNoWithdrawals(int delayMs, int suspendedMs) {

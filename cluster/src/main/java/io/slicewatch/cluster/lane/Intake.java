@@ -178,6 +178,7 @@ final class Intake {
                   && timeNs <= frontier.ofType(declared.names.get(schema)));
       boolean isEvent = cursor.kind() == EventCursor.Kind.EVENT;
       if (late && timeNs <= source.judgedUntilNs && source.ref() == LaneSource.PASSING) {
+        noteIfUnsure(source, timeNs);
         skip(source, frame, sequence, isEvent, refusals);
       } else if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
         skip(source, frame, sequence, isEvent, refusals);
@@ -205,14 +206,22 @@ final class Intake {
         if (timeNs - cursor.earlyNs() <= frontier.commonNs()) {
           noteIfPartlyLate(source, sequence, frontier.ofType(declared.names.get(schema)));
         }
-        if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
-          unsureTypes.add(declared.names.get(schema));
-          unsureFromNs = Math.min(unsureFromNs, earliestNs());
-          unsureUntilNs = Math.max(unsureUntilNs, timeNs + cursor.lateNs());
-        }
+        noteIfUnsure(source, timeNs);
       }
     }
     logRun(source, frame);
+  }
+
+  /**
+   * Shards take no notice of a bound over the greatest, so it must be a gap, whether the cursor's
+   * record is accepted or not.
+   */
+  private void noteIfUnsure(Source source, long timeNs) {
+    if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
+      unsureTypes.add(source.declarations.names.get(cursor.schemaIndex()));
+      unsureFromNs = Math.min(unsureFromNs, Math.max(1, timeNs - cursor.earlyNs()));
+      unsureUntilNs = Math.max(unsureUntilNs, timeNs + cursor.lateNs());
+    }
   }
 
   /**
@@ -357,6 +366,7 @@ final class Intake {
       // An emitter's time from the future says nothing, so that event counts as happening on
       // arrival.
       long timeNs = reason == DropReason.LATE ? cursor.timeNs() : nowNs;
+      noteIfUnsure(source, timeNs);
       logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, errorNs, refusals);
       return;
     }
