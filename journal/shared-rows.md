@@ -1,5 +1,7 @@
 # Rules that share a row
 
+This mechanism has been deleted. An engine behind [the sieve](sieve.md) made no guests, and now every engine is. The rings share rows among more rules. Snapshots always wrote guests as ordinary rows, so no format changed.
+
 ## The problem
 
 The engine was half of a node's CPU. A prototype with fixed-width rows in rings took 438 ns an event where the engine took 953,

@@ -32,12 +32,6 @@ final class Census {
       RowPage page = store.pageIfLive(id);
       if (page != null) {
         sample(page, page.table.run.index, byAge, cutsNs);
-        Guests guests = page.table.guests;
-        for (int i = 0; guests != null && guests.mayBeIn(page) && i < guests.all.length; i++) {
-          if (!guests.all[i].isGone && guests.all[i].count > 0) {
-            sample(page, guests.all[i].table.run.index, byAge, cutsNs);
-          }
-        }
       }
     }
     @Nullable RuleStats[] byRule = new RuleStats[program.rules().size()];

@@ -38,12 +38,6 @@ final class DueScan implements DueInstance {
         });
     postponed.forEach(each -> run.timers.schedule(each.page, each.dueNs));
     postponed.clear();
-    Guest guest = run.asGuest();
-    if (guest != null) {
-      for (RowPage page : guest.duePages(untilNs)) {
-        guest.forEachDue(page, afterNs, untilNs, ref -> show(guest, store.address(ref), visitor));
-      }
-    }
   }
 
   private void scan(RowPage page, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
@@ -74,13 +68,6 @@ final class DueScan implements DueInstance {
     if (!isInOrder && earliestNs > page.dueNs) {
       postponed.add(new Postponed(page, earliestNs));
     }
-  }
-
-  private void show(Guest guest, long address, Consumer<DueInstance> visitor) {
-    guest.read(address, row, store.scratchFrame());
-    guest.host.loadKeys(address, keys);
-    mask = guest.table.mask;
-    visitor.accept(this);
   }
 
   private void show(Table table, long address, Consumer<DueInstance> visitor) {

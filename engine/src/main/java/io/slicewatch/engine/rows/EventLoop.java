@@ -3,7 +3,6 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -22,10 +21,6 @@ final class EventLoop {
   private final Stepper stepper;
   private final Timers timers;
   private final Interruptions interruptions;
-  private final List<Guest> guests;
-
-  /** The event of the block after the last that has been matched. */
-  private int endEvent;
 
   EventLoop(
       RowEngine engine,
@@ -36,7 +31,6 @@ final class EventLoop {
       Interruptions interruptions) {
     this.interruptions = interruptions;
     this.engine = engine;
-    this.guests = store.guests;
     this.prefetch = store.prefetch;
     this.matched = new MatchedBlock(engine, store, engine.range());
     this.events = matched.events;
@@ -54,25 +48,8 @@ final class EventLoop {
     for (int event = firstEvent; event < block.size() && !interruptions.hasAll(rules); ) {
       long firstNs = block.timeNs(event);
       event = matched.fill(block, event, rules);
-      endEvent = event;
-      for (Guest guest : guests) {
-        guest.steps.start(matches, mayStepWithHost(guest.table.run, rules, firstNs));
-      }
-      applyMatches(block, 0, matches.firstOfGuests, firstNs);
-      guests.forEach(guest -> guest.steps.stop());
-      matches.dropTaken(rules, matched.guestRules);
-      applyMatches(block, matches.firstOfGuests, matches.wantedCount, firstNs);
+      applyMatches(block, 0, matches.wantedCount, firstNs);
     }
-  }
-
-  /** A guest's steps leave the trace's order, so nobody may be watching or waiting for them. */
-  private boolean mayStepWithHost(RuleRun run, BitSet rules, long firstNs) {
-    return rules.get(run.index)
-        && !matched.hasFlagged
-        && !interruptions.has(run.index)
-        && run.stoppedAtTrigger < 0
-        && firstNs > engine.cutNs(run.index)
-        && watchers.interest(run.index).isIdle();
   }
 
   private void applyMatches(EventBlock block, int first, int end, long firstNs) {
@@ -139,20 +116,8 @@ final class EventLoop {
       run.stoppedAtEvent = events.event(Matches.record(matches[stop]));
       run.stoppedAtTrigger = plans[Matches.plan(matches[stop])].trigger;
       interruptions.begin(run.index);
-      Guest guest = run.asGuest();
-      if (guest != null && guest.steps.hasTakenAny()) {
-        noteTakenEvents(run, stop);
-      }
     }
     return end;
-  }
-
-  /** Keeps an interrupted guest from taking again the later events that it took with its host. */
-  private void noteTakenEvents(RuleRun run, int stop) {
-    run.takenEvents.set(run.stoppedAtEvent, endEvent);
-    for (int left = stop; left < matched.matches.endOf(run.index); left++) {
-      run.takenEvents.clear(events.event(Matches.record(matched.matches.byRule[left])));
-    }
   }
 
   /**
@@ -194,7 +159,7 @@ final class EventLoop {
 
   /** A late event may come after its rule has stopped, and no timer fires from then on. */
   private boolean fireBefore(RuleRun run, long timeNs) {
-    return run.firstDueNs() >= timeNs || timers.fire(run, Math.min(timeNs, run.untilNs) - 1);
+    return run.timers.firstDueNs() >= timeNs || timers.fire(run, Math.min(timeNs, run.untilNs) - 1);
   }
 
   /** Shows an event to the gap hooks, and applies it unless it was lost or late. */

@@ -72,7 +72,6 @@ final class Expiry {
         break;
       }
       silentState = state;
-      table.releaseGuests(RowStore.ref(page.id, at), address);
       table.loadKeys(address, keys);
       long weight = layout.weight(address, keys.hash);
       table.count(state, -1, -weight * Row.digestFactor(state, deadlineNs));

@@ -97,26 +97,16 @@ final class Inspector {
     }
   }
 
-  /** Returns the row that holds an instance, which may be a host's, or NONE. */
+  /** Returns the row that holds an instance, or NONE. */
   private int findLive(Table table, BoundKeys keys) {
     int ref = table.find(keys);
-    if (ref != RowStore.NONE) {
-      return isLive(table, ref) ? ref : RowStore.NONE;
-    }
-    return table.asGuest == null ? RowStore.NONE : table.asGuest.find(keys);
+    return ref != RowStore.NONE && isLive(table, ref) ? ref : RowStore.NONE;
   }
 
-  /** Reads a table's instance from its own row or a host's, and returns the row's table. */
-  private Table read(Table table, int ref, Row row, Frame frame) {
+  private void read(Table table, int ref, Row row, Frame frame) {
     long address = store.address(ref);
-    Guest guest = table.asGuest;
-    if (guest != null && guest.host.equals(store.page(RowStore.pageOf(ref)).table)) {
-      guest.read(address, row, frame);
-      return guest.host;
-    }
     table.read(address, row);
     table.layout.readVariables(address, frame);
-    return table;
   }
 
   void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
@@ -144,14 +134,6 @@ final class Inspector {
         kin.forEachRow(kin.find(keys), ref -> visitIfLive(table, ref, visitor));
       } else {
         table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
-      }
-      Guest guest = table.asGuest;
-      if (guest != null) {
-        guest.forEach(ref -> {
-          if (guest.host.hasKeys(ref, keys, binding.mask())) {
-            visitor.accept(instance(table, ref));
-          }
-        });
       }
     }
   }
@@ -185,12 +167,6 @@ final class Inspector {
             }
           }
         });
-    Guest guest = run.asGuest();
-    if (guest != null && states.test(guest.state)) {
-      for (RowPage page : guest.duePages(untilNs)) {
-        guest.forEachDue(page, afterNs, untilNs, ref -> visitor.accept(instance(guest.table, ref)));
-      }
-    }
   }
 
   /** Copies a live row. */
@@ -198,7 +174,8 @@ final class Inspector {
     Row row = new Row();
     BoundKeys keys = new BoundKeys();
     Frame frame = store.scratchFrame();
-    read(table, ref, row, frame).loadKeys(store.address(ref), keys);
+    read(table, ref, row, frame);
+    table.loadKeys(store.address(ref), keys);
     return instance(table.run.rule, keys.toBinding(table.mask), row, frame, evidence(table, row));
   }
 

@@ -33,12 +33,6 @@ final class MatchedBlock {
   /** By the numbers that matches have for them. */
   Plan[] plans = {};
 
-  /** The rules that are guests. */
-  final BitSet guestRules = new BitSet();
-
-  /** Whether any of the events was lost or late. */
-  boolean hasFlagged;
-
   private final RowEngine engine;
   private final RowStore store;
 
@@ -63,8 +57,6 @@ final class MatchedBlock {
     typePlans = new TypePlan[engine.program().types().size()];
     plans = new Plan[8];
     planCount = 0;
-    guestRules.clear();
-    store.guests.forEach(guest -> guestRules.set(guest.table.run.index));
   }
 
   /** Takes a block's events from one on, and returns the event after the last that it took. */
@@ -72,15 +64,12 @@ final class MatchedBlock {
     Program program = engine.program();
     matches.clear(program.rules().size());
     events.clear();
-    int flags = 0;
     int event = from;
     for (; event < block.size() && events.sizeBytes() < partBytes() && !matches.isFull(); event++) {
-      flags |= block.flags(event);
       TypePlan type = typePlan(block.type(event));
       match(type, events.add(block, event, type, program), block, rules);
     }
-    hasFlagged = flags != 0;
-    matches.sort(rules, guestRules);
+    matches.sort(rules);
     return event;
   }
 
@@ -219,12 +208,6 @@ final class MatchedBlock {
     }
     plans[planCount] = new Plan(gate.route, type, engine.run(gate.rule));
     gate.plan = Matches.of(planCount++, type.bindingCell(gate.route, gate.route.mask()));
-    Sharing.Pair pair = type.pairs.get(gate.route);
-    if (pair != null) {
-      RuleRun run = engine.run(gate.rule);
-      run.tables[0].joinIfFree(engine.run(pair.host().route().rule().index()).tables[0], pair);
-      guestRules.set(gate.rule, run.asGuest() != null);
-    }
     return true;
   }
 }

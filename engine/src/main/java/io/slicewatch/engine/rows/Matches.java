@@ -8,8 +8,6 @@ import java.util.BitSet;
  * the binding that it steps, and the {@linkplain DecodedEvents record} of the event.
  */
 final class Matches {
-  /** Stands for a guest's match once its step has been taken with the host's. */
-  static final long TAKEN = -1;
 
   /** The arrays for these, and for one event's more, take 5 MiB. */
   private static final int ENOUGH = 220_000;
@@ -20,9 +18,7 @@ final class Matches {
   /** The matches, once they are sorted. */
   long[] byRule = new long[64];
 
-  /** Where the matches of guests start, and where those of wanted rules end. */
-  int firstOfGuests;
-
+  /** Where the matches of wanted rules end. */
   int wantedCount;
 
   private int[] starts = {};
@@ -76,28 +72,18 @@ final class Matches {
     ends[rule]++;
   }
 
-  /**
-   * Sorts by rule and otherwise keeps the order. The wanted rules come first, and last among them
-   * those that are guests.
-   */
-  void sort(BitSet wanted, BitSet guests) {
+  /** Sorts by rule and otherwise keeps the order. The wanted rules come first. */
+  void sort(BitSet wanted) {
     int front = 0;
     int back = size;
     for (int rule = 0; rule < ends.length; rule++) {
       int count = ends[rule];
-      if (count == 0 || (wanted.get(rule) && !guests.get(rule))) {
+      if (count == 0 || wanted.get(rule)) {
         starts[rule] = front;
         front += count;
-      } else if (!wanted.get(rule)) {
+      } else {
         back -= count;
         starts[rule] = back;
-      }
-    }
-    firstOfGuests = front;
-    for (int rule = guests.nextSetBit(0); rule >= 0; rule = guests.nextSetBit(rule + 1)) {
-      if (wanted.get(rule)) {
-        starts[rule] = front;
-        front += ends[rule];
       }
     }
     wantedCount = front;
@@ -106,26 +92,6 @@ final class Matches {
     for (int i = 0; i < size; i++) {
       byRule[next[rules[i]]++] = inOrder[i];
     }
-  }
-
-  /** Closes the gaps that {@link #TAKEN} matches leave among those of the guests. */
-  void dropTaken(BitSet wanted, BitSet guests) {
-    int kept = firstOfGuests;
-    for (int rule = guests.nextSetBit(0); rule >= 0; rule = guests.nextSetBit(rule + 1)) {
-      if (wanted.get(rule)) {
-        for (int i = starts[rule]; i < ends[rule]; i++) {
-          byRule[kept] = byRule[i];
-          kept += byRule[i] == TAKEN ? 0 : 1;
-        }
-        ends[rule] = kept;
-      }
-    }
-    wantedCount = kept;
-  }
-
-  /** Returns the index of a rule's first match, until the taken ones are dropped. */
-  int startOf(int rule) {
-    return starts[rule];
   }
 
   /** Returns the index after a rule's last match. */

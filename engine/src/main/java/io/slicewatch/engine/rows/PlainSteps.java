@@ -67,12 +67,6 @@ final class PlainSteps {
       return false;
     }
     int record = Matches.record(match);
-    if (table.asGuest != null) {
-      keys.view(events, record, Matches.cell(match), plan.mask);
-      if (table.asGuest.find(keys) != RowStore.NONE) {
-        return false;
-      }
-    }
     long timeNs = events.timeNs(record);
     Line line = plan.firstLines[0];
     if (line == null || timeNs >= plan.run.drainFromNs) {
@@ -93,9 +87,7 @@ final class PlainSteps {
     long deadlineNs = line.deadlineNs(timeNs);
     int cell = Matches.cell(match);
     int length = events.length(cell);
-    Guests guests = table.guests;
-    int places = guests == null ? 0 : guests.placesFor(plan.trigger, state);
-    int size = layout.plainSize(length, places);
+    int size = layout.plainSize(length);
     layout.noteSize(size);
     int ref = place(table, size, state, deadlineNs, interest);
     long address = store.address(ref);
@@ -117,12 +109,6 @@ final class PlainSteps {
       keys.view(events, record, record + plan.kinCells[next++], kin.mask);
       kin.add(ref, address, keys, weight);
     }
-    if (guests != null && places > 0) {
-      long annex = layout.startAnnex(address, length, places);
-      for (int place = 0; place < places; place++) {
-        guests.all[place].steps.open(matched, match, annex, deadlineNs, frame);
-      }
-    }
     return true;
   }
 
@@ -142,14 +128,6 @@ final class PlainSteps {
     }
     long timeNs = events.timeNs(record);
     long deadlineNs = layout.plainDeadlineNs(address, state);
-    int places = RowLayout.places(address);
-    long annex = address + layout.keysOffset + length;
-    if (table.guests != null && places > 0 && deadlineNs >= timeNs) {
-      for (int present = Memory.getByte(annex) & 0xFF; present != 0; present &= present - 1) {
-        Guest guest = table.guests.all[Integer.numberOfTrailingZeros(present)];
-        guest.steps.step(matched, match, ref, address, annex, frame);
-      }
-    }
     Line line = plan.firstLines[state];
     if (deadlineNs < timeNs || line == null) {
       return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state);
@@ -181,10 +159,7 @@ final class PlainSteps {
       return true;
     }
     table.count(state, -1, -weight * factor);
-    if (places > 0 && Memory.getByte(annex) != 0) {
-      table.releaseGuests(ref, address);
-    }
-    int size = layout.plainSize(length, places);
+    int size = layout.plainSize(length);
     if (target == Line.DONE) {
       int next = 0;
       for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
@@ -196,11 +171,10 @@ final class PlainSteps {
       return true;
     }
     long newDeadlineNs = line.deadlineNs(timeNs);
-    int newSize = layout.plainSize(length, 0);
-    if (newDeadlineNs != deadlineNs || newSize != size) {
-      int newRef = place(table, newSize, target, newDeadlineNs, interest);
+    if (newDeadlineNs != deadlineNs) {
+      int newRef = place(table, size, target, newDeadlineNs, interest);
       long newAddress = store.address(newRef);
-      Memory.copy(address, newAddress, newSize);
+      Memory.copy(address, newAddress, size);
       Buckets.replace(slot, newRef);
       table.shelves.end(ref, address, size);
       address = newAddress;

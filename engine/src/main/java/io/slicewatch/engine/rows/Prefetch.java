@@ -90,9 +90,6 @@ final class Prefetch {
       if (table != null) {
         int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
         addUnlessRecent(table.index, hash, table.layout.shape, 2 * Matches.plan(match));
-        if (table.asGuest != null && table.asGuest.count > 0) {
-          add(table.asGuest.host.index, hash, table.asGuest.host.layout.shape);
-        }
       }
       for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
         int hash = (int) cells[Matches.record(match) + lookup.cell() + BoundKeys.HASH];

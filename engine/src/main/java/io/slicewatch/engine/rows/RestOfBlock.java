@@ -14,7 +14,7 @@ final class RestOfBlock implements BooleanSupplier {
   private final BitSet only = new BitSet();
   private int next;
 
-  /** Keeps the events from where the rule stopped, but for those that it took as a guest. */
+  /** Keeps the events from where the rule stopped. */
   RestOfBlock(
       RuleRun run, EventBlock whole, RowStore store, EventLoop loop, Interruptions interruptions) {
     int event = run.takeStop();
@@ -24,13 +24,7 @@ final class RestOfBlock implements BooleanSupplier {
     this.interruptions = interruptions;
     this.block = new EventBlock(whole.size() - event);
     only.set(run.index);
-    run.takenEvents.set(whole.size());
-    while (event < whole.size()) {
-      int end = run.takenEvents.nextSetBit(event);
-      block.addAll(whole, event, end);
-      event = run.takenEvents.nextClearBit(end);
-    }
-    run.takenEvents.clear();
+    block.addAll(whole, event, whole.size());
   }
 
   @Override

@@ -10,8 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves instances between the engine's rows and the rings. Only rules with one level have rings,
- * and an engine that has rings has no guests.
+ * Moves instances between the engine's rows and the rings. Only rules with one level have rings.
  */
 final class RingBridge implements EngineRows {
   private final RowEngine engine;

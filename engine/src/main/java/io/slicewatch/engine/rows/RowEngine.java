@@ -207,22 +207,10 @@ public final class RowEngine implements Engine {
           interruptions.postpone(rule, () -> reach(index, timeNs));
         }
       }
-      leaveReplacedHosts();
       tidier.afterAdvance(started);
       spiller.relieveInPause(timeNs);
     } finally {
       Reference.reachabilityFence(this);
-    }
-  }
-
-  /** Frees the guests of a version that opens no more rows, so that they can join its successor. */
-  private void leaveReplacedHosts() {
-    for (int i = store.guests.size() - 1; i >= 0; i--) {
-      Guest guest = store.guests.get(i);
-      if (guest.count == 0 && guest.host.run.drainFromNs <= cutsNs[guest.host.run.index]) {
-        guest.leave();
-        loop.forgetPlans();
-      }
     }
   }
 
@@ -263,21 +251,19 @@ public final class RowEngine implements Engine {
     if (!timers.fire(run, Math.min(timeNs, removedNs - 1))) {
       return false;
     }
-    return timeNs < removedNs || removedNs == Timer.NEVER || forgetRows(run);
+    if (timeNs >= removedNs && removedNs != Timer.NEVER) {
+      forgetRows(run);
+    }
+    return true;
   }
 
-  /** Returns false if the rule is to stop first. */
-  private boolean forgetRows(RuleRun run) {
-    if (!Arrays.stream(run.tables).allMatch(timers::releaseGuests)) {
-      return false;
-    }
+  private void forgetRows(RuleRun run) {
     for (Table table : run.tables) {
       table.clear();
     }
     started.remove(run);
     runs[run.index] = null;
     loop.forgetPlans();
-    return true;
   }
 
   @Override
@@ -285,8 +271,10 @@ public final class RowEngine implements Engine {
     requireOpen();
     RuleRun run = runs[rule];
     interruptions.startTurn(Integer.MAX_VALUE, _ -> false);
-    if (interruptions.has(rule) || (run != null && !forgetRows(run))) {
+    if (interruptions.has(rule)) {
       throw new IllegalStateException("an interrupted rule cannot be abandoned");
+    } else if (run != null) {
+      forgetRows(run);
     }
     setCut(rule, ABANDONED);
     windows.advanced(rule, ABANDONED);
@@ -416,12 +404,7 @@ public final class RowEngine implements Engine {
   public long rows() {
     long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
     long inRings = store.rings == null ? 0 : store.rings.reader().count();
-    return store.liveRows - ended + guestInstances() + inRings;
-  }
-
-  /** Returns how many instances are kept in the rows of other rules. */
-  long guestInstances() {
-    return store.guests.stream().mapToLong(guest -> guest.count).sum();
+    return store.liveRows - ended + inRings;
   }
 
   @Override

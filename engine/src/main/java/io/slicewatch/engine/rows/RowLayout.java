@@ -16,15 +16,13 @@ import java.util.stream.IntStream;
  *
  * <pre>
  *  8  when the state was entered. A fixed deadline is this plus the state's duration
- *  8  what caused that (48 bits), the state (10), for how many guests there is room (4), and the
- *     flags ended and overflowed
+ *  8  what caused that (48 bits), the state (10), and the flags ended and overflowed
  * 14  when and why the instance was opened
  * 14  when and why its variables last changed, if some line sets them and has no arrow
  *  8  the deadline, if some state computes it
  *  8  each variable that is a number
  * 12  the links of each {@link Kin}
- *     the packed keys; each text variable as 4 bytes of length and UTF-8; the annex for
- *     {@link Guests}, if it has one; padding to 4 bytes
+ *     the packed keys; each text variable as 4 bytes of length and UTF-8; padding to 4 bytes
  * </pre>
  *
  * So an instance with a UUID for its key and no variables takes 48 bytes.
@@ -40,8 +38,6 @@ final class RowLayout {
   private static final int CAUSE_BYTES = 6;
   private static final int STATE_SHIFT = 48;
   private static final int STATE = 0x3FF;
-  private static final int PLACES_SHIFT = 58;
-  private static final int PLACES = 0xF;
   private static final long ENDED = 1L << 63;
   private static final long OVERFLOWED = 1L << 62;
   private static final int ABSENT = -1;
@@ -64,9 +60,6 @@ final class RowLayout {
   private final boolean hasVariables;
   private final boolean hasTexts;
   private final boolean storesTimes;
-
-  /** The size of an annex, by the number of guests that it has room for. */
-  private final int[] annexBytes = new int[Guests.MOST + 1];
 
   RowLayout(RuleVersion rule, int mask, int kins) {
     this.variables = rule.variables();
@@ -132,32 +125,8 @@ final class RowLayout {
     return Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state]);
   }
 
-  int plainSize(int keysLength, int places) {
-    return padded(keysOffset + keysLength + annexBytes[places]);
-  }
-
-  /** Returns for how many guests a row has room. */
-  static int places(long row) {
-    return (int) (Memory.getLong(row + HEAD) >>> PLACES_SHIFT) & PLACES;
-  }
-
-  /** Gives a new row an empty annex, and returns its address. */
-  long startAnnex(long row, int keysLength, int places) {
-    Memory.putLong(row + HEAD, Memory.getLong(row + HEAD) | (long) places << PLACES_SHIFT);
-    Memory.putByte(row + keysOffset + keysLength, (byte) 0);
-    return row + keysOffset + keysLength;
-  }
-
-  /** Returns the address of a row's annex. A row that has one has no texts. */
-  long annex(long row) {
-    return textsAddress(row);
-  }
-
-  /** Adds a place after so many others in the annex, and returns its offset there. */
-  int extendAnnex(int places, int bytes) {
-    int offset = Math.max(Byte.BYTES, annexBytes[places]);
-    annexBytes[places + 1] = offset + bytes;
-    return offset;
+  int plainSize(int keysLength) {
+    return padded(keysOffset + keysLength);
   }
 
   int numberCount() {
@@ -205,7 +174,7 @@ final class RowLayout {
 
   /** Does the same, given the length of its keys. */
   int size(long row, int keysLength) {
-    int size = keysOffset + keysLength + annexBytes[places(row)];
+    int size = keysOffset + keysLength;
     if (hasTexts) {
       for (int i = 0; i < texts.length; i++) {
         size += Integer.BYTES + Memory.getInt(row + size);

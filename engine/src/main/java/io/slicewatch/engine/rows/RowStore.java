@@ -37,9 +37,6 @@ final class RowStore implements AutoCloseable {
 
   @Nullable Sieve sieve;
 
-  /** The rules that keep instances in other rules' rows. */
-  final List<Guest> guests = new ArrayList<>();
-
   /** Open snapshots, which must copy a page before its rows change. */
   final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();
 

@@ -3,8 +3,6 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.rules.program.Timer;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one engine holds for one rule version. It is made when the first event matches. */
@@ -42,9 +40,6 @@ final class RuleRun {
    */
   int stoppedAtTrigger = -1;
 
-  /** The later events of that block that the rule has already taken, as a guest. */
-  final BitSet takenEvents = new BitSet(0);
-
   /** The children that a parent's event has yet to step. Until it has, no row may be moved. */
   ParentSteps.@Nullable Unfinished unfinished;
 
@@ -71,17 +66,6 @@ final class RuleRun {
     for (Table table : tables) {
       table.layout.follow(rule);
     }
-  }
-
-  /** Returns the instances that are in another rule's rows. Such a rule has only one table. */
-  @Nullable Guest asGuest() {
-    return tables.length == 1 ? tables[0].asGuest : null;
-  }
-
-  /** No timer is due before the time that this returns. */
-  long firstDueNs() {
-    Guest guest = asGuest();
-    return Math.min(timers.firstDueNs(), guest == null ? Timer.NEVER : guest.firstDueNs());
   }
 
   long[] countByState() {

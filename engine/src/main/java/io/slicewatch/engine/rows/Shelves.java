@@ -98,11 +98,6 @@ final class Shelves {
     return (pages.label(page) & REFILLED) != 0;
   }
 
-  /** Returns the state that all of a page's rows are in, or a negative number if that varies. */
-  static int timedState(RowPage page) {
-    return page.shelf - FIRST_STATE;
-  }
-
   boolean isOpen(RowPage page) {
     return page.equals(shelf(page.shelf).open);
   }

@@ -38,12 +38,10 @@ final class SnapshotWriter implements Snapshot {
     final @Nullable Kin movedKin;
     final @Nullable Row[] moves;
     final IntStack pages = new IntStack();
-    final List<Guest> guests;
     int next;
 
     Part(Table table) {
       this.table = table;
-      this.guests = table.store.guests.stream().filter(guest -> guest.host.equals(table)).toList();
       this.movedKin = table.movedKin;
       this.moves = movedKin == null ? new Row[0] : movedKin.groups.copyMoves();
     }
@@ -168,10 +166,8 @@ final class SnapshotWriter implements Snapshot {
 
   private void list(Table table, Predicate<RowPage> isOutside) {
     Part part = new Part(table);
-    boolean isOfOneLayout =
-        part.guests.stream().allMatch(guest -> leader(guest.table) == leader(table));
     table.shelves.forEach(page -> {
-      if (!isOfOneLayout || !isOutside.test(page)) {
+      if (!isOutside.test(page)) {
         part.pages.push(page.id);
         part.pages.push(page.usedBytes);
         waiting.set(page.id);
@@ -180,11 +176,6 @@ final class SnapshotWriter implements Snapshot {
     if (part.pages.size() > 0) {
       parts.add(part);
     }
-  }
-
-  /** The parameter that gives the top bits of a position. */
-  private static int leader(Table table) {
-    return table.mask == 0 || table.run.rule.hasLookups() ? -1 : table.run.rule.layout().order()[0];
   }
 
   /** Writes some pages of one table, and returns how many. */
@@ -197,9 +188,7 @@ final class SnapshotWriter implements Snapshot {
       Integer copy = copies.remove(page);
       waiting.clear(page);
       long base = store.pages.peek(copy == null ? page : copy);
-      if (writePage(part, base, usedBytes)) {
-        writeGuests(part, base, usedBytes);
-      }
+      writePage(part, base, usedBytes);
       if (copy != null) {
         store.pages.free(copy);
       }
@@ -219,33 +208,13 @@ final class SnapshotWriter implements Snapshot {
     codec.writeWidths(out, rule);
   }
 
-  /** Breaks off the host's run, to write the guests in a page as rows of their own rules. */
-  private void writeGuests(Part part, long base, int usedBytes) {
-    RowLayout layout = part.table.layout;
-    for (Guest guest : part.guests) {
-      out.writeByte(0);
-      startRun(guest.table);
-      for (long address = base; address < base + usedBytes; address += layout.size(address)) {
-        if (!RowLayout.isEnded(address) && guest.isIn(address)) {
-          guest.read(address, row, frame);
-          writeRow(guest.table, address + layout.keysOffset);
-        }
-      }
-    }
-    out.writeByte(0);
-    startRun(part.table);
-  }
-
-  /** Writes a page's rows, and tells whether any has an annex. */
-  private boolean writePage(Part part, long base, int usedBytes) {
-    boolean hasAnnex = false;
+  private void writePage(Part part, long base, int usedBytes) {
     RowLayout layout = part.table.layout;
     store.prefetch.fetchBlock(base);
     for (long address = base; address < base + usedBytes; address += layout.size(address)) {
       if (RowLayout.isEnded(address)) {
         continue;
       }
-      hasAnnex |= RowLayout.places(address) != 0;
       layout.readHead(address, row);
       layout.readRest(address, row);
       int mark = part.movedKin == null ? 0 : part.movedKin.mark(address);
@@ -258,7 +227,6 @@ final class SnapshotWriter implements Snapshot {
         writeRow(part.table, address + layout.keysOffset);
       }
     }
-    return hasAnnex;
   }
 
   /** Writes the instance that has been read into {@link #row} and {@link #frame}. */

@@ -80,11 +80,6 @@ final class Stepper {
     }
     Table table = plan.table;
     if (table != null && plan.run.unfinished == null) {
-      Guest guest = table.asGuest;
-      int shared = guest == null ? NONE : guest.find(eventKeys);
-      if (guest != null && shared != NONE) {
-        guest.release(shared);
-      }
       int ref = table.find(eventKeys);
       long address = ref == NONE ? 0 : store.address(ref);
       if (ref != NONE && readLive(table, ref, address)) {

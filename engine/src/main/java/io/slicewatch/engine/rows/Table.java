@@ -9,7 +9,6 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +48,6 @@ final class Table {
   /** The one kin that has moved groups at present, if any has. */
   @Nullable Kin movedKin;
 
-  /** The rules that keep instances in this table's rows, if any do. */
-  @Nullable Guests guests;
-
-  /** The instances of this table that are in another's rows, if any can be. */
-  @Nullable Guest asGuest;
-
   Table(RuleRun run, int level, RowStore store, int familySize) {
     RuleVersion rule = run.rule;
     int levelMask = rule.levels()[level];
@@ -80,33 +73,6 @@ final class Table {
       kins[i] = next;
     }
     this.firstKin = next;
-  }
-
-  /** Starts to keep instances in a host's rows, unless either table has some other part to play. */
-  void joinIfFree(Table host, Sharing.Pair pair) {
-    if (asGuest == null && guests == null && host.asGuest == null && store.rings == null) {
-      host.guests = host.guests != null ? host.guests : new Guests(host);
-      if (host.guests.all.length < Guests.MOST) {
-        asGuest = host.guests.add(this, pair);
-        store.guests.add(asGuest);
-      }
-    }
-  }
-
-  boolean holdsGuests() {
-    return guests != null
-        && Arrays.stream(guests.all).anyMatch(guest -> !guest.isGone && guest.count > 0);
-  }
-
-  boolean mayHaveGuestsIn(RowPage page) {
-    return guests != null && guests.mayBeIn(page);
-  }
-
-  /** Call before a row ends or is written anew. */
-  void releaseGuests(int ref, long address) {
-    if (guests != null) {
-      guests.release(ref, address);
-    }
   }
 
   /** Returns the kin for a mask that is inside this level, if an event has that mask. */
@@ -209,7 +175,6 @@ final class Table {
 
   /** Replaces the state, evidence and variables of an instance that was read into {@code row}. */
   void update(int ref, long address, BoundKeys keys, Row row, Frame frame) {
-    releaseGuests(ref, address);
     int oldSize = layout.size(address, keys.length);
     int size = layout.size(keys, frame);
     store.beforeChange(RowStore.pageOf(ref));
@@ -237,7 +202,6 @@ final class Table {
 
   /** Ends an instance that was read into {@code row}. */
   void remove(int ref, long address, BoundKeys keys, Row row) {
-    releaseGuests(ref, address);
     store.beforeChange(RowStore.pageOf(ref));
     for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       kin.remove(ref, address, keys, layout.weight(address, keys.hash));
@@ -293,16 +257,8 @@ final class Table {
     }
   }
 
-  /** Frees everything. The table must hold no guest's instance, and is not used again. */
+  /** Frees everything. The table is not used again. */
   void clear() {
-    if (asGuest != null) {
-      asGuest.leave();
-    }
-    for (Guest guest : guests == null ? new Guest[0] : guests.all) {
-      if (!guest.isGone) {
-        guest.leave();
-      }
-    }
     shelves.clear();
     index.clear();
     for (Kin kin : kins) {

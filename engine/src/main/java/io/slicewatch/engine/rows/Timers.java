@@ -23,10 +23,6 @@ final class Timers {
 
   /** Fires a rule's timers up to and including a time, or returns false if it is to stop first. */
   boolean fire(RuleRun run, long untilNs) {
-    Guest guest = run.asGuest();
-    if (guest != null && guest.firstDueNs() <= untilNs && !releaseDue(guest, untilNs)) {
-      return false;
-    }
     while (run.timers.firstDueNs() <= untilNs) {
       if (interruptions.isDue(run)) {
         return false;
@@ -36,48 +32,6 @@ final class Timers {
         case Group group -> stepper.fireGroup(group);
       }
     }
-    return true;
-  }
-
-  /**
-   * Ends the rows of a rule that has been removed until none holds a guest's instance, or returns
-   * false if the rule is to stop first.
-   */
-  boolean releaseGuests(Table table) {
-    IntStack refs = new IntStack();
-    for (RowPage page; table.holdsGuests() && (page = table.shelves.oldest()) != null; ) {
-      if (interruptions.isDue(table.run)) {
-        return false;
-      }
-      store.prefetch.fetchPage(page, store.pages.address(page.id));
-      table.forEachRow(page, refs::push);
-      table.run.stepsInTurn += refs.size();
-      while (refs.size() > 0) {
-        int ref = refs.pop();
-        long address = store.address(ref);
-        table.loadKeys(address, keys);
-        table.readHead(address, row);
-        table.remove(ref, address, keys, row);
-      }
-      spiller.relieve();
-    }
-    return true;
-  }
-
-  /** Gives rows, and so timers, to a guest's due instances, unless the rule is to stop first. */
-  private boolean releaseDue(Guest guest, long untilNs) {
-    RuleRun run = guest.table.run;
-    long aheadNs = guest.releaseUntilNs(untilNs);
-    for (RowPage page : guest.duePages(aheadNs)) {
-      if (interruptions.isDue(run)) {
-        return false;
-      }
-      long before = guest.count;
-      guest.forEachDue(page, Long.MIN_VALUE, aheadNs, guest::release);
-      run.stepsInTurn += before - guest.count;
-      spiller.relieve();
-    }
-    guest.releasedUntilNs = aheadNs;
     return true;
   }
 

@@ -4,7 +4,6 @@ import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +71,6 @@ final class TypePlan {
 
   final EventType type;
 
-  /** The shared rows that this type opens, by the route of the guest. */
-  final Map<Route, Sharing.Pair> pairs;
-
   /** Gates with the same leading key are together, so that one test of it turns all away. */
   final @Nullable Gate first;
 
@@ -85,7 +81,6 @@ final class TypePlan {
 
   TypePlan(EventType type) {
     this.type = type;
-    this.pairs = Sharing.pairs(type);
     this.cells = DecodedEvents.FIELDS + type.usedCells();
     for (Route route : type.stepRoutes()) {
       for (Route inner : route.rule().routes()) {
