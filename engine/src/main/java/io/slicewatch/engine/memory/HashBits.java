@@ -1,8 +1,6 @@
 package io.slicewatch.engine.memory;
 
-/**
- * A bit for each hash that a {@link HashIndex} has had. About one absent hash in 50 has one too.
- */
+/** A bit for each of some hashes. About one absent hash in 50 has one too. */
 public final class HashBits {
   /** With more, the bits would not stay in the cache. */
   static final int MOST_HASHES = 1 << 14;
@@ -13,11 +11,11 @@ public final class HashBits {
   private final long[] words;
   private int added;
 
-  HashBits(int hashes) {
+  public HashBits(int hashes) {
     this.words = new long[Math.max(LEAST_WORDS, 2 * Integer.highestOneBit(hashes))];
   }
 
-  void add(int hash) {
+  public void add(int hash) {
     words[word(hash)] |= bit(hash);
     added++;
   }

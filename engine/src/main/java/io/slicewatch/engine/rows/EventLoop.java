@@ -32,7 +32,7 @@ final class EventLoop {
     this.interruptions = interruptions;
     this.engine = engine;
     this.prefetch = store.prefetch;
-    this.matched = new MatchedBlock(engine, store, engine.range());
+    this.matched = new MatchedBlock(engine, engine.range());
     this.events = matched.events;
     this.watchers = watchers;
     this.plain = new PlainSteps(store, matched);

@@ -34,7 +34,6 @@ final class MatchedBlock {
   Plan[] plans = {};
 
   private final RowEngine engine;
-  private final RowStore store;
 
   /** The top halves of the range's first position, and of its last less that. */
   private final long firstTop;
@@ -45,8 +44,7 @@ final class MatchedBlock {
   private int planCount;
   private long[] hashByField = {};
 
-  MatchedBlock(RowEngine engine, RowStore store, PositionRange range) {
-    this.store = store;
+  MatchedBlock(RowEngine engine, PositionRange range) {
     this.engine = engine;
     this.firstTop = range.first() >>> Integer.SIZE;
     this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;

@@ -188,6 +188,11 @@ final class FamilyTerms {
     }
   }
 
+  /** Whether all that bears on a key's steps is kept under that key. */
+  boolean isKnownByKey() {
+    return family.wide == 0 && parentMasks.length == 0;
+  }
+
   /** Says that some members take the events of an entrance of whole bindings. */
   void admit(Entrance entrance, long some) {
     membersBySlot[entrance.slot] |= some;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.paths.MatchColumns;
 import java.util.Arrays;
 
 /**
@@ -17,6 +18,9 @@ final class KeyGroups {
   /** By position, how many its group has, or 0 if it is no head. */
   int[] sizes = {};
 
+  /** By head, the bits that its group's entrances have. */
+  int[] summaries = {};
+
   /** The heads of the groups that have several positions. */
   int[] several = {};
 
@@ -29,10 +33,11 @@ final class KeyGroups {
   int[] ends = {};
 
   private int[] table = {};
+  private int[] listed = {};
   private int[] waiting = {};
 
-  /** Groups the first so many hashes, but leaves each of some rising positions alone. */
-  void group(long[] hashes, int size, IntList apart) {
+  /** Returns the array in which to list the positions that are to be grouped, in rising order. */
+  int[] start(long[] hashes) {
     if (heads.length < hashes.length) {
       heads = new int[hashes.length];
       sizes = new int[hashes.length];
@@ -40,42 +45,43 @@ final class KeyGroups {
       grouped = new int[hashes.length];
       several = new int[hashes.length / 2 + 1];
       waiting = new int[hashes.length];
+      listed = new int[hashes.length];
+      summaries = new int[hashes.length];
     }
+    return listed;
+  }
+
+  /** Groups so many positions that have been listed. Any other has a size of 0. */
+  void group(MatchColumns matches, int size, int[] summaryByEntrance) {
+    long[] hashes = matches.hashes;
+    Arrays.fill(sizes, 0, matches.size, 0);
+    Arrays.fill(summaries, 0, matches.size, 0);
+    for (int position = 0; position < matches.size; position++) {
+      heads[position] = position;
+    }
+    int[] positions = listed;
     long factor = 0x9E37_79B9_7F4A_7C15L;
-    for (int left = listAllBut(apart, size); left > 0; factor *= 0xD6E8_FEB8_6659_FD93L) {
+    for (int left = size; left > 0; factor *= 0xD6E8_FEB8_6659_FD93L) {
       int shift = Long.numberOfLeadingZeros(Math.min(4L * left, size));
       table = table.length > -1L >>> shift ? table : new int[(int) (-1L >>> shift) + 1];
-      write(hashes, left, factor, shift);
-      left = readBack(hashes, left, factor, shift);
+      write(hashes, positions, left, factor, shift);
+      left = readBack(hashes, positions, left, factor, shift);
+      positions = waiting;
     }
-    gather(size);
+    gather(count(size, matches.entrances, summaryByEntrance));
   }
 
-  private int listAllBut(IntList apart, int size) {
-    for (int passed = 0, from = 0; passed <= apart.size(); passed++) {
-      int to = passed < apart.size() ? apart.get(passed) : size;
-      for (int position = from; position < to; position++) {
-        waiting[position - passed] = position;
-      }
-      if (to < size) {
-        heads[to] = to;
-      }
-      from = to + 1;
-    }
-    return size - apart.size();
-  }
-
-  private void write(long[] hashes, int count, long factor, int shift) {
+  private void write(long[] hashes, int[] positions, int count, long factor, int shift) {
     for (int i = 0; i < count; i++) {
-      int position = waiting[i];
+      int position = positions[i];
       table[(int) ((hashes[position] * factor) >>> shift)] = position;
     }
   }
 
-  private int readBack(long[] hashes, int count, long factor, int shift) {
+  private int readBack(long[] hashes, int[] positions, int count, long factor, int shift) {
     int left = 0;
     for (int i = 0; i < count; i++) {
-      int position = waiting[i];
+      int position = positions[i];
       long hash = hashes[position];
       int head = table[(int) ((hash * factor) >>> shift)];
       long difference = hashes[head] ^ hash;
@@ -86,10 +92,7 @@ final class KeyGroups {
     return left;
   }
 
-  private void gather(int size) {
-    Arrays.fill(sizes, 0, size, 0);
-    int followers = count(size);
-    listSeveral(size);
+  private void gather(int followers) {
     for (int i = 0, start = 0; i < severalCount; i++) {
       int head = several[i];
       ends[head] = start;
@@ -100,24 +103,21 @@ final class KeyGroups {
   }
 
   /** Counts each group, and lists the positions that are no heads. */
-  private int count(int size) {
+  private int count(int size, int[] entrances, int[] summaryByEntrance) {
     int followers = 0;
-    for (int position = 0; position < size; position++) {
+    int groups = 0;
+    for (int i = 0; i < size; i++) {
+      int position = listed[i];
       int head = heads[position];
-      sizes[head]++;
+      int isFollower = (position - head) >>> 31;
+      summaries[head] |= summaryByEntrance[entrances[position]];
       waiting[followers] = position;
-      followers += (position - head) >>> 31;
+      followers += isFollower;
+      several[groups] = position;
+      groups += (-sizes[head]++ >>> 31) & ~isFollower;
     }
+    severalCount = groups;
     return followers;
-  }
-
-  private void listSeveral(int size) {
-    int count = 0;
-    for (int position = 0; position < size; position++) {
-      several[count] = position;
-      count += (1 - sizes[position]) >>> 31;
-    }
-    severalCount = count;
   }
 
   private void place(int[] positions, int count) {
@@ -128,6 +128,6 @@ final class KeyGroups {
   }
 
   long bytes() {
-    return Integer.BYTES * (6L * heads.length + table.length);
+    return Integer.BYTES * (8L * heads.length + table.length);
   }
 }

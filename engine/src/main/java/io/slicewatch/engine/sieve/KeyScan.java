@@ -13,6 +13,8 @@ final class KeyScan {
 
   private final RingStore rings;
   private final PassMatches matches;
+  private final MatchWindow window;
+  private final IdleMatches idle;
   private final KeyRuns runs;
   private final LoneKeys loneKeys;
   private final KeySums sums;
@@ -21,6 +23,8 @@ final class KeyScan {
   KeyScan(RingStore rings, MatchWindow window, UndoLog undoLog) {
     this.rings = rings;
     this.matches = window.matches;
+    this.window = window;
+    this.idle = new IdleMatches(rings, window);
     this.runs = new KeyRuns(rings, matches, undoLog);
     this.loneKeys = new LoneKeys(window, runs);
     this.sums = new KeySums(window, runs);
@@ -28,6 +32,7 @@ final class KeyScan {
 
   void run(PassTerms pass, PassTimes times, KeySteps steps) {
     IntList inOrder = new IntList();
+    window.group(pass, idle);
     runs.startPass(times);
     sums.start(pass, times, inOrder);
     for (int run = 0; run < matches.runCount; run++) {

@@ -27,8 +27,8 @@ final class MatchWindow {
 
   private static final int ODD = EventBlock.LOST | EventBlock.LATE | BADLY_TIMED;
 
-  /** What the summaries and the sort take for each match. */
-  private static final int BYTES_PER_MATCH = 24;
+  /** What the sort takes for each match. */
+  private static final int BYTES_PER_MATCH = 20;
 
   final PassMatches matches;
   final KeyGroups groups = new KeyGroups();
@@ -57,12 +57,12 @@ final class MatchWindow {
     matches.allFlags |= BADLY_TIMED;
   }
 
-  /** Groups the matches by key, and returns those that lack one. Each of these is its own head. */
-  IntList group(PassTerms pass) {
-    if (summaries.length < matches.hashes.length) {
-      summaries = new int[matches.hashes.length];
-      order = sort.start(summaries.length);
-    }
+  boolean isAnyOdd() {
+    return (matches.allFlags & ODD) != 0;
+  }
+
+  /** Returns the matches that lack a key. */
+  IntList parents(PassTerms pass) {
     IntList parents = new IntList();
     for (int run = 0; run < matches.runCount; run++) {
       int from = matches.runStarts[run];
@@ -71,27 +71,33 @@ final class MatchWindow {
         parents.add(position);
       }
     }
-    groups.group(matches.hashes, matches.size, parents);
-    Arrays.fill(summaries, 0, matches.size, 0);
-    for (int run = 0; run < matches.runCount; run++) {
-      int from = matches.runStarts[run];
-      summarize(from, matches.runStarts[run + 1], pass.summaries[matches.entrances[from]]);
-    }
-    for (int position = 0; (matches.allFlags & ODD) != 0 && position < matches.size; position++) {
-      summaries[groups.heads[position]] |= isOdd(position) ? UNUSUAL : 0;
-    }
     return parents;
   }
 
-  private void summarize(int from, int to, int summary) {
-    for (int position = from; position < to; position++) {
-      summaries[groups.heads[position]] |= summary;
+  /** Groups the other matches by key, but for those that are idle. */
+  void group(PassTerms pass, IdleMatches idle) {
+    int[] listed = groups.start(matches.hashes);
+    int count = 0;
+    idle.start(pass);
+    for (int run = 0; run < matches.runCount; run++) {
+      int from = matches.runStarts[run];
+      if (!pass.isParent[matches.entrances[from]]) {
+        count = idle.listOthers(pass, from, matches.runStarts[run + 1], listed, count);
+      }
+    }
+    groups.group(matches, count, pass.summaries);
+    summaries = groups.summaries;
+    order = sort.start(matches.size);
+    for (int position = 0; isAnyOdd() && position < matches.size; position++) {
+      summaries[groups.heads[position]] |= isOdd(position) ? UNUSUAL : 0;
     }
   }
 
-  /** Puts a key's positions in {@link #order} from an index on, and returns the index after. */
+  /**
+   * Puts a key's positions, or a parent's one, in {@link #order} from an index. Returns the end.
+   */
   int collect(int head, int from) {
-    int count = groups.sizes[head];
+    int count = Math.max(1, groups.sizes[head]);
     if (count == 1) {
       order[from] = head;
     } else {

@@ -151,7 +151,7 @@ final class SievePass {
   private void takeSieved(PassTerms terms, PassTimes times) {
     families.forEach(family -> handOverDue(family, times));
     rings.moves().setRacers(matches.size);
-    IntList parents = window.group(terms);
+    IntList parents = window.parents(terms);
     handOverChildren(parents, terms);
     terms.narrow();
     families.forEach(FamilyTerms::refresh);
@@ -203,7 +203,7 @@ final class SievePass {
       int size = window.groups.sizes[position];
       int id = matches.entrances[position];
       boolean isLater = size > 1 || (matches.timesNs[position] > leastNs && size == 1);
-      if (isLater && isBehind[id] && !terms.isParent[id]) {
+      if (isLater && isBehind[id]) {
         keys.set(position);
       }
     }
