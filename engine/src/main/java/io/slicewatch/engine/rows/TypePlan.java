@@ -4,7 +4,6 @@ import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +71,6 @@ final class TypePlan {
 
   final EventType type;
 
-  /** The shared rows that this type opens, by the route of the guest. */
-  final Map<Route, Sharing.Pair> pairs;
-
   /** Gates with the same leading key are together, so that one test of it turns all away. */
   final @Nullable Gate first;
 
@@ -85,16 +81,15 @@ final class TypePlan {
 
   TypePlan(EventType type) {
     this.type = type;
-    this.pairs = Sharing.pairs(type);
     this.cells = DecodedEvents.FIELDS + type.usedCells();
-    for (Route route : type.routes()) {
+    for (Route route : type.stepRoutes()) {
       for (Route inner : route.rule().routes()) {
         if ((inner.mask() & ~route.mask()) == 0) {
           bindingCell(route, inner.mask());
         }
       }
     }
-    Gate[] gates = Arrays.stream(type.routes()).map(Gate::new).toArray(Gate[]::new);
+    Gate[] gates = Arrays.stream(type.stepRoutes()).map(Gate::new).toArray(Gate[]::new);
     // One rule's routes must stay in their order.
     if (Arrays.stream(gates).mapToInt(gate -> gate.rule).distinct().count() == gates.length) {
       Arrays.sort(gates, Comparator.comparingInt(gate -> gate.leadingCell));
