@@ -92,8 +92,7 @@ One run of `bench` on three real nodes, at 40,000 events/s, killed a node and re
 
 ## What is left
 
-- **A busy total in doubt.** An event within its bound of a gap's start opens a case, and a total that never ends keeps it. Each later step then costs 15 µs in `gaps`, with a sieve or without. That was 72% of the time in `gaps` above,
-  and half of the shards' time under `bench --profile churn`. A total that is lost already could be left to the presumption, as one that has missed a known drop is. That changes which failures are suspects, so it needs the brute-force oracle.
+- **A busy total in doubt** still costs 15 µs a step if the gap may hold an event that is no sum. See [churn and stragglers](churn.md).
 - **Turns are not bounded by 20 ms.** A pass takes its whole window. The longest took 30 to 200 ms on shared cores, and seconds under overload. A close hands its children to the engine, so it costs more the more there are.
 - **Wide bounds are read three times**, as look-ahead, as due and as look-back, since a pass covers 100 ms and looks 100 ms either way. Passing less often would trade that for latency.
 - **Held batches are five times their size** once decoded, so a stalled rule spills sooner.

@@ -69,6 +69,7 @@ final class Edges {
   /** Call this at each notice, and when the rule is edited. */
   void reconsider(long nowNs) {
     noticeNs = Math.max(noticeNs, nowNs);
+    areSumsByTypes.clear();
     knownForNs = Long.MIN_VALUE;
     isStartNear = false;
   }

@@ -42,6 +42,29 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
     assertThat(failures(SEQUENCE)).containsExactly(kind + " 9000");
   }
 
+  /** A hidden refund may have come before the second charge, only if the gap is in its bound. */
+  @ParameterizedTest
+  @CsvSource({"2001, suspect", "2010, violation"})
+  void aSumAtTheStartOfAGapOfSums(int gapMs, String kind) {
+    emit(1000, 2, "one", "charge", 6);
+    emit(2000, 2, "one", "charge", 6);
+    gap("refund", gapMs, 3000);
+    emit(9000, 2, "one", "charge", 6);
+
+    String rules =
+        """
+        event charge(k: key, n: int) event refund(k: key, n: int)
+        rule r per k {
+          var total: int = 0
+          state start { on charge if total + n > 10 set total = total + n fail "over"
+                        on charge set total = total + n
+                        on refund set total = total - n }
+        }
+        """;
+    assertThat(failures(rules)).containsExactly(kind + " 2000", "suspect 9000");
+    assertTwinsAgree(rules);
+  }
+
   @Test
   void alsoIfTheOrdersHaveComeToAgreeSince() {
     race(1);
