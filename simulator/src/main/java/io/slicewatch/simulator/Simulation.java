@@ -60,6 +60,9 @@ public final class Simulation {
   /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
   private static final long WHOLE_LANGUAGE = 1_000_000_000;
 
+/** Seeds from this on also have three zones, unless nodes share machines. */
+private static final long WITH_ZONES = 5_000_000_000L;
+
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
@@ -97,11 +100,9 @@ public final class Simulation {
             .map(fate ->
                 new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
             .toList();
-    this.cluster =
-        new SimulatedCluster(
-            world,
-            Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2),
-            Nemesis.ruleFiles(tenants));
+    Shape shape = Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2);
+    int zones = recipe.seed() >= WITH_ZONES && shape.machines() == shape.nodes() ? 3 : 0;
+    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);

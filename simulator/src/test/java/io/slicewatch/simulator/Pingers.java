@@ -28,6 +28,7 @@ final class Pingers implements AutoCloseable {
   private static final String RULES =
       """
       event ping(id: key)
+      event unwatched()
       rule every_ping per id { state start { on ping fail "ping" } }
       """;
   private static final Duration STEP = Duration.ofMillis(50);
@@ -36,7 +37,7 @@ final class Pingers implements AutoCloseable {
   final SimulatedCluster cluster;
   final Operator operator;
   private final Subscriber subscriber;
-  private final List<Application> sources;
+  final List<Application> sources;
   private int pings;
   private int timed;
 
@@ -46,7 +47,7 @@ final class Pingers implements AutoCloseable {
     subscriber = new Subscriber(cluster);
     operator = new Operator(cluster);
     world.runFor(Duration.ofSeconds(5));
-    List<EventSchema> schemas = List.of(RuleSet.compile(RULES).event("ping"));
+    List<EventSchema> schemas = List.copyOf(RuleSet.compile(RULES).events().values());
     sources =
         IntStream.range(0, SOURCES)
             .mapToObj(i -> new Application(cluster, "source-" + i, schemas, 1 << 16, 0))

@@ -124,6 +124,25 @@ class StandbyTest {
   }
 
   @Test
+  void sourcesStopDoubtingALaneThatIsAlwaysLate() {
+    try (Pingers rig = new Pingers(3, 1, 0)) {
+      Host backup = rig.world.host(rig.lane(0).open().holders().getLast());
+      backup.setFull(true);
+      rig.ping(1);
+      rig.world.network().resetConnectionsOf(backup);
+      rig.cluster.hosts().forEach(node -> node.disk().setSyncTime(Duration.ofMillis(500)));
+      rig.ping(10);
+      long opened = rig.world.network().connectionsOpened();
+
+      rig.ping(30);
+
+      assertThat(rig.world.network().connectionsOpened() - opened).isLessThan(Pingers.SOURCES);
+      rig.cluster.hosts().forEach(node -> node.disk().setSyncTime(Duration.ofMillis(1)));
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
   void aNodeThatNoOtherCanReplaceDoesNotWaitToStop() {
     try (Pingers rig = new Pingers(2, 1, 0)) {
       assertThat(rig.operator.await(Address.agent(0), new Request.HandOver(), PLANNED))

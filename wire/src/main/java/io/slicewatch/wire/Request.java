@@ -40,13 +40,15 @@ public sealed interface Request {
   /**
    * Tells a lane where this connection has a standby connection, or with an empty address that it
    * has none. The first one also asks for {@link Reply.StandByAt}.
+ *
+ * @param zone the emitter's own, or empty
    */
-  record StandsBy(long stampNs, String address) implements Request {
+  record StandsBy(long stampNs, String address, String zone) implements Request {
     private static final int TYPE = 9;
 
     @Override
     public byte[] encode() {
-      return new FrameWriter(TYPE).int64(stampNs).text(address).finish();
+      return new FrameWriter(TYPE).int64(stampNs).text(address).text(zone).finish();
     }
   }
 
@@ -197,7 +199,7 @@ public sealed interface Request {
                   Hello.readKind(in),
                   type == Hello.TYPE_V2);
           case AskTime.TYPE -> new AskTime(stampNs);
-          case StandsBy.TYPE -> new StandsBy(stampNs, in.name());
+          case StandsBy.TYPE -> new StandsBy(stampNs, in.name(), in.name());
           case Time.TYPE -> Time.read(stampNs, in);
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);

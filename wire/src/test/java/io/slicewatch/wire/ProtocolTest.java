@@ -30,7 +30,7 @@ class ProtocolTest {
       List.of(
           new Request.AskDirectory(-1),
           new Request.AskTime(-2),
-          new Request.StandsBy(-2, "b:1"),
+          new Request.StandsBy(-2, "b:1", "east"),
           new Request.Time(-3, "c", 4, 5, 2, 7),
           new Request.Time(-3, "c", 4, 5, 5, 0),
           new Request.Hello(

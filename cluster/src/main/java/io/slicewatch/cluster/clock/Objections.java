@@ -16,14 +16,17 @@ final class Objections {
 
   private final Map<Integer, Heard> byNode = new HashMap<>();
   private final Set<Integer> heeded = new HashSet<>();
+private int objectors;
 
   /** Takes a node's word, with the figure that it objects with, if it does. */
   void hear(int node, @Nullable Long objection, long nowNs) {
-    byNode.put(node, new Heard(objection, nowNs));
-    if (objection == null) {
+    Heard before = byNode.put(node, new Heard(objection, nowNs));
+if (objection == null) {
+objectors -= before == null || before.objection == null ? 0 : 1;
       heeded.remove(node);
     } else {
       byNode.values().removeIf(heard -> nowNs - heard.atNs > LATELY_NS);
+objectors = figures().size();
     }
   }
 
@@ -38,16 +41,16 @@ final class Objections {
 
   /** Whether at least as many object as do not. */
   boolean areHalf() {
-    return 2 * figures().size() >= byNode.size();
+    return 2 * objectors >= byNode.size();
   }
 
   boolean areAll() {
-    return figures().size() == byNode.size();
+    return objectors == byNode.size();
   }
 
   /** Whether most object, and at least two. */
   boolean areMost() {
-    return figures().size() > Math.max(1, byNode.size() / 2);
+    return objectors > Math.max(1, byNode.size() / 2);
   }
 
   /** Returns false if this was called before, and a node that objected then still does. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -54,7 +55,7 @@ public final class Feed {
   private final Context context;
   private final NodeServices services;
   private final int lane;
-  private final Log log;
+  private final CommittedLog log;
   private final LaneEntries entries;
   private final LongSupplier reliefNs;
   private final RecentEntries recent;
@@ -78,8 +79,7 @@ public final class Feed {
       Context context,
       NodeServices services,
       ClusterMap map,
-      int lane,
-      Log log,
+      int lane, CommittedLog log,
       LaneEntries entries,
       LongSupplier reliefNs) {
     this.reliefNs = reliefNs;
@@ -118,7 +118,8 @@ public final class Feed {
 
   public void receive(Address from, Message message) {
     switch (message) {
-      case FeedMessage.Subscribe subscribe -> {
+      case FeedMessage.Subscribe progress when !progress.wantsEntries() -> subscribers.updateFedElsewhere(from, progress.subscriptions(), context.monotonicNs());
+case FeedMessage.Subscribe subscribe -> {
         subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
         List<Subscriber> heard = subscribers.of(subscribe.subscriptions());
         send(heard);
@@ -162,7 +163,9 @@ public final class Feed {
   private void tick() {
     tick = null;
     serveLive();
-    shared.sampler().report(map.lanes().size());
+    if (map.log(lane).primary().equals(context.self())) {
+shared.sampler().report(map.lanes().size());
+}
   }
 
   private void serveLive() {
@@ -191,9 +194,11 @@ public final class Feed {
   }
 
   private long shareOf(HeapShare share) {
-    int lanesHere = 0;
+    int self = context.self().node();
+int lanesHere = 0;
     for (LogChain each : map.lanes()) {
-      lanesHere += each.primary().node() == context.self().node() ? 1 : 0;
+int place = each.open().holders().indexOf(self);
+lanesHere += place == 0 || (place > 0 && FeedZones.backupFeeds(map, each)) ? 1 : 0;
     }
     return share.bytes(services.memoryBytes(), lanesHere);
   }
@@ -335,6 +340,10 @@ public final class Feed {
     routersByChange
         .entrySet()
         .removeIf(each -> subscribers.ranges(each.getKey()).size() < each.getValue().rangeCount());
+    if (subscribers.areFedElsewhere() && reliefNs.getAsLong() > 0) {
+      Address backup = Address.log(map.log(lane).open().holders().getLast(), lane);
+      context.send(backup, new FeedMessage.Relief(reliefNs.getAsLong()));
+    }
     long idleNs = IDLE_NS + tickNs();
     for (Subscriber each : subscribers.all()) {
       if (nowNs - each.sentNs >= idleNs) {

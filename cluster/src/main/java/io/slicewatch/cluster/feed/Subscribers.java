@@ -32,8 +32,25 @@ final class Subscribers {
 
   private final Map<Long, Subscriber> byCopy = new LinkedHashMap<>();
 
+  /** The copies that the backup feeds. Here they count only towards {@link #takenNs}. */
+  private final Map<Long, Subscriber> fedElsewhere = new LinkedHashMap<>();
+
   /** Opens, renews or restarts each of a node's subscriptions. */
   void update(Address from, List<Subscription> subscriptions, long nowNs) {
+    subscriptions.forEach(each -> fedElsewhere.remove(each.copy()));
+    renew(byCopy, from, subscriptions, nowNs);
+  }
+
+  void updateFedElsewhere(Address from, List<Subscription> subscriptions, long nowNs) {
+    subscriptions.forEach(each -> byCopy.remove(each.copy()));
+    renew(fedElsewhere, from, subscriptions, nowNs);
+  }
+
+  boolean areFedElsewhere() {
+    return !fedElsewhere.isEmpty();
+  }
+
+  private static void renew(Map<Long, Subscriber> byCopy, Address from, List<Subscription> subscriptions, long nowNs) {
     for (Subscription subscription : subscriptions) {
       Subscriber subscriber = byCopy.get(subscription.copy());
       if (subscriber == null || subscriber.session != subscription.session()) {
@@ -45,6 +62,7 @@ final class Subscribers {
   }
 
   void dropSilentSince(long timeNs) {
+fedElsewhere.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
     byCopy.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
   }
 
@@ -166,6 +184,7 @@ final class Subscribers {
    */
   long takenNs() {
     List<Subscriber> byFirst = new ArrayList<>(all());
+byFirst.addAll(fedElsewhere.values());
     byFirst.sort(Comparator.comparing(each -> each.range));
     PriorityQueue<Subscriber> over =
         new PriorityQueue<>(Comparator.comparingLong((Subscriber each) -> each.takenNs).reversed());

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.feed.FeedZones;
+import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
@@ -23,6 +25,7 @@ public final class Lane implements LogOwner {
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable Primary primary;
+private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
 
   public Lane(
@@ -45,7 +48,9 @@ public final class Lane implements LogOwner {
     committed.apply(offset, entry);
     if (primary != null) {
       primary.committed(offset, entry);
-    }
+    } else if (backupFeed != null) {
+backupFeed.committed(offset, entry);
+}
   }
 
   @Override
@@ -54,7 +59,12 @@ public final class Lane implements LogOwner {
   }
 
   @Override
-  public void lead(Log log) {
+  public void follow(CommittedLog log) {
+backupFeed = new BackupFeed(context, services, lane, log, committed);
+}
+
+@Override
+public void lead(Log log) {
     Loss loss = log.lastLoss();
     if (loss != null && loss.endOffset() == log.committedEnd()) {
       resumption = new Resumption(context, judgedNs -> serve(log, Math.min(judgedNs, loss.atNs())));
@@ -77,7 +87,12 @@ public final class Lane implements LogOwner {
   }
 
   @Override
-  public boolean hasClients() {
+  public boolean hasReadersAtBackup() {
+return FeedZones.backupFeeds(map, map.log(lane));
+}
+
+@Override
+public boolean hasClients() {
     return primary != null && !primary.standbys().isEmpty();
   }
 
@@ -99,7 +114,9 @@ public final class Lane implements LogOwner {
       primary.receive(from, message);
     } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
       resumption.receive(subscribe, map);
-    }
+    } else if (backupFeed != null) {
+backupFeed.receive(from, message, map);
+}
     if (message instanceof MapUpdate update) {
       map = update.map();
       promoteParked();
@@ -108,6 +125,10 @@ public final class Lane implements LogOwner {
 
   @Override
   public void resign() {
+if (backupFeed != null) {
+backupFeed.close();
+backupFeed = null;
+}
     if (resumption != null) {
       resumption.close();
       resumption = null;

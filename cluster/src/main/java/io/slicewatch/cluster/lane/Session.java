@@ -31,7 +31,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
   private List<String> nodes;
-  private int handle;
+  private String zone = "";
+private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
   private boolean takesCredit;
@@ -96,7 +97,12 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     return true;
   }
 
-  private void data(DataFrame frame, byte[] bytes) {
+  /** The emitter's zone, or empty. */
+String zone() {
+return zone;
+}
+
+private void data(DataFrame frame, byte[] bytes) {
     Source source = source(frame.handle());
     if (source.phase == Note.Phase.RETIRED) {
       throw new WireException("a retired source must say hello again");
@@ -158,7 +164,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
       case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
-      case Request.StandsBy where -> lane.standbys().heard(client, where.address());
+      case Request.StandsBy where -> {
+zone = where.zone();
+lane.standbys().heard(client, where.address());
+}
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

@@ -1,5 +1,10 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.Collectors;
+import java.util.random.RandomGenerator;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.clock.ClusterClock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -29,6 +34,17 @@ final class Shedder {
 
   /** A request that comes later than this knows of the moves so far, and replaces all others. */
   private static final long PLAN_LASTS_NS = Duration.ofSeconds(2).toNanos();
+
+  /** About 20 events a second. Below that, a source's bytes are not worth a move. */
+  private static final double LEAST_CORES_FOR_A_ZONE = (20 * EVENT_COST_NS + 2 * FRAME_COST_NS) / 1e9;
+
+  private static final int MOST_MOVES_FOR_ZONES = 20;
+
+  /** Short jobs, and a lane that is away for a restart, cause no move for a zone. */
+  private static final long FIRST_STAY_NS = Duration.ofSeconds(30).toNanos();
+
+  /** A source that has been moved before may be out of its zone because the lanes there are busy. */
+  private static final long LATER_STAY_NS = Duration.ofMinutes(10).toNanos();
 
   private final LaneState state;
   private final ClusterClock clock;
@@ -83,6 +99,30 @@ final class Shedder {
         leftCores -= coresOf(source);
       }
     }
+  }
+
+  /** Picks a few of the busiest sources of other zones, for lanes whose primaries are in theirs. */
+  void planForZones(ClusterMap map, int self, RandomGenerator random) {
+    String here = FeedZones.zoneOf(map, self);
+    if (here.isEmpty() || !leaving.isEmpty()) {
+      return;
+    }
+    Map<String, List<LogChain>> lanesByZone =
+        map.lanes().stream().collect(Collectors.groupingBy(lane -> FeedZones.zoneOf(map, lane.primary().node())));
+    Map<Source, List<LogChain>> strays = new LinkedHashMap<>();
+    long nowNs = clock.nowNs();
+    for (Source source : state.sources()) {
+      String zone = source.session == null ? "" : source.session.zone();
+      List<LogChain> near = zone.isEmpty() || zone.equals(here) ? null : lanesByZone.get(zone);
+      if (near != null && source.cores >= LEAST_CORES_FOR_A_ZONE && canMove(source)
+          && nowNs - source.greetedNs > (source.visit == 0 ? FIRST_STAY_NS : LATER_STAY_NS)) {
+        strays.put(source, near);
+      }
+    }
+    strays.entrySet().stream()
+        .sorted(Comparator.comparingDouble(stray -> -stray.getKey().cores))
+        .limit(MOST_MOVES_FOR_ZONES)
+        .forEach(stray -> leaving.put(stray.getKey(), stray.getValue().get(random.nextInt(stray.getValue().size())).id()));
   }
 
   /** Names the sources whose turn has come, each with its new lane. */

@@ -1,5 +1,11 @@
 package io.slicewatch.cluster.log;
 
+import java.util.function.Consumer;
+import java.util.List;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.log.LogMessage.Append;
 import io.slicewatch.cluster.log.LogMessage.Beat;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
@@ -19,11 +25,13 @@ final class Backup extends Replica {
   /** The primary forgets closed sources with no entry, so its head is taken over now and then. */
   private static final int TICKS_BETWEEN_RESTORES = 600;
 
-  private @Nullable LogOwner follower;
+  private final LogReader reader;
+private @Nullable LogOwner follower;
   private long ticksSinceRestore;
 
-  Backup(LogSite site, OpenCopy copy) {
-    super(site, copy);
+  Backup(LogSite site, LogReader reader, OpenCopy copy) {
+super(site, copy);
+this.reader = reader;
     follow(copy.head());
     copy.onSynced(this::report);
     report();
@@ -49,7 +57,8 @@ final class Backup extends Replica {
       }
       case SaveHead save -> {
         commitTo(save.head().offset());
-        if (ticksSinceRestore > TICKS_BETWEEN_RESTORES
+        // The head lacks what only trimmed entries name, so the follower must not serve those.
+if (ticksSinceRestore > TICKS_BETWEEN_RESTORES && save.trimOffset() <= site.map().log(site.chain().id()).trimOffset()
             && save.head().offset() == tail.committed()) {
           follow(save.head());
         }
@@ -84,9 +93,19 @@ final class Backup extends Replica {
     endFollower();
   }
 
+  /** Until the map has this segment, it may also lack a trim that the segment's head has had. */
+  void tellFollower(Address from, Message message) {
+    if (follower != null && (message instanceof MapUpdate || site.map().log(site.chain().id()).open().epoch() == epoch)) {
+      follower.receive(from, message);
+    }
+  }
+
   private void follow(Head head) {
     endFollower();
     follower = site.chain().id() == LogChain.VERDICTS ? null : site.newOwner(head);
+if (follower != null) {
+follower.follow(new FollowedLog(follower));
+}
     ticksSinceRestore = 0;
   }
 
@@ -117,5 +136,32 @@ final class Backup extends Replica {
             freeBytes,
             site.context().standbyRoom(),
             watch.hearsPeer()));
+  }
+
+  private final class FollowedLog implements CommittedLog {
+    private final LogOwner owner;
+
+    FollowedLog(LogOwner owner) {
+      this.owner = owner;
+    }
+
+    @Override
+    public @Nullable Loss lossAt(long offset) {
+      return site.chain().lossAt(offset);
+    }
+
+    @Override
+    public long committedEnd() {
+      return tail.committed();
+    }
+
+    @Override
+    public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
+      reader.read(offset, tail.committed(), maxBytes, entries -> {
+        if (owner.equals(follower)) {
+          done.accept(entries);
+        }
+      });
+    }
   }
 }

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
-public interface Log {
+public interface Log extends CommittedLog {
   /** Where a log's owner may keep files that it needs no longer than its term. */
   static String scratchFolder(int log) {
     return "log/" + log + "/scratch";
@@ -42,17 +42,4 @@ public interface Log {
     return 0;
   }
 
-  /** The loss that an offset lies in, if any. Nothing can be read there. */
-  default @Nullable Loss lossAt(long offset) {
-    return null;
-  }
-
-  /** The offset after the last committed entry. */
-  long committedEnd();
-
-  /**
-   * Reads committed entries from an offset on, from whichever node holds them: about {@code
-   * maxBytes}, and at least one. It gives none if they cannot be had now; ask again later.
-   */
-  void read(long offset, int maxBytes, Consumer<List<byte[]>> done);
 }

@@ -161,7 +161,9 @@ public final class LogActor implements Actor {
   private void tellOwner(Address from, Message message) {
     if (primary != null) {
       primary.owner().receive(from, message);
-    }
+    } else if (replica instanceof Backup backup) {
+backup.tellFollower(from, message);
+}
   }
 
   private void receive(int node, LogMessage message) {
@@ -245,7 +247,7 @@ public final class LogActor implements Actor {
     } else {
       auditor.wrote(epoch);
       replica =
-          copy.segment().holders().getFirst() == site.node() ? lead(copy) : new Backup(site, copy);
+          copy.segment().holders().getFirst() == site.node() ? lead(copy) : new Backup(site, reader, copy);
       handover = new Handover(site, replica);
     }
   }

@@ -19,7 +19,7 @@ public sealed interface LogMessage extends Message {
       implements InSegment {}
 
   /** Primary to backup: a head to save. */
-  record SaveHead(long epoch, Head head) implements InSegment {}
+  record SaveHead(long epoch, Head head, long trimOffset) implements InSegment {}
 
   /** Backup to primary, after every sync and on every tick. */
   record Synced(

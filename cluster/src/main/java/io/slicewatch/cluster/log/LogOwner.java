@@ -20,6 +20,9 @@ public interface LogOwner {
   /** The state after the entries applied so far. The log saves one now and then. */
   byte[] head();
 
+  /** The owner runs on the backup, and from now on takes messages too. */
+  default void follow(CommittedLog log) {}
+
   /** The owner may append from now on. */
   void lead(Log log);
 
@@ -29,6 +32,11 @@ public interface LogOwner {
   /** With less free on either disk than this, the log moves to a roomier one if it can. */
   default long wantedFreeBytes() {
     return 0;
+  }
+
+  /** Whether anyone reads the log from the backup, which must then hear of each commit at once. */
+  default boolean hasReadersAtBackup() {
+    return false;
   }
 
   /** Whether it has clients that would have to follow it to another node. */

@@ -176,8 +176,12 @@ final class Primary extends Replica implements Log {
     super.tick();
     disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
     if (watch.isTimeToSpeak()) {
-      tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
-    }
+beat();
+}
+}
+
+private void beat() {
+tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
   }
 
   /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */
@@ -200,12 +204,16 @@ final class Primary extends Replica implements Log {
     if (fenced) {
       return;
     }
-    applyUpTo(Math.min(copy.synced(), backupSynced));
+    long before = tail.committed();
+applyUpTo(Math.min(copy.synced(), backupSynced));
+if (leading && tail.committed() > before && owner.hasReadersAtBackup()) {
+beat();
+}
     if (leading && headIsDue()) {
       Head head = new Head(tail.committed(), owner.head());
       bytesSinceHead = 0;
       copy.saveHead(head);
-      tell(new SaveHead(epoch, head));
+      tell(new SaveHead(epoch, head, site.map().log(site.chain().id()).trimOffset()));
     }
   }
 

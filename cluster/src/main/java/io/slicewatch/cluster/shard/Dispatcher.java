@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * tick however many shards the node has, and a shard wakes once a tick however many lanes there
  * are. The agent starts one on every node.
  *
- * <p>It also repeats the shards' subscriptions, to whichever node is each lane's primary. So a
+ * <p>It also repeats the shards' subscriptions, to whichever node feeds it each lane. So a
  * shard that is busy stays subscribed, and need not notice a failover.
  */
 public final class Dispatcher implements Actor {
@@ -42,6 +43,7 @@ public final class Dispatcher implements Actor {
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final Context context;
+private final BackupLinks backupLinks;
   private final Map<Long, Following> byCopy = new TreeMap<>();
 
   /** Where each lane's last delivery came from. */
@@ -63,6 +65,7 @@ public final class Dispatcher implements Actor {
 
   public Dispatcher(Context context, ClusterMap map) {
     this.context = context;
+this.backupLinks = new BackupLinks(context);
     this.map = map;
   }
 
@@ -185,16 +188,22 @@ public final class Dispatcher implements Actor {
             .filter(Objects::nonNull)
             .toList();
     if (!subscriptions.isEmpty()) {
-      context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
+      Address feed = FeedZones.feedOf(map, lane, context.self().node());
+      context.send(feed, new FeedMessage.Subscribe(subscriptions, true));
+      if (feed.equals(lane.primary())) {
+        backupLinks.keepOpen(map, lane);
+      } else {
+        context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions, false));
+      }
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
         unansweredByLane.remove(lane.id());
         context.send(
             Address.agent(context.self().node()),
-            new ControlMessage.Unheard(lane.primary().node()));
+            new ControlMessage.Unheard(feed.node()));
       }
       // A new primary may take a moment to listen, so it is asked often until it answers.
-      boolean answers = lane.primary().equals(feeds.get(lane.id()));
+      boolean answers = feed.equals(feeds.get(lane.id()));
       subscribeWithin(lane.id(), answers ? RENEWAL_NS : FeedTick.of(map) / 2);
     }
   }

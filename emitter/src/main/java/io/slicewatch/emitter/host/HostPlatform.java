@@ -72,7 +72,12 @@ final class HostPlatform implements Platform {
   }
 
   @Override
-  public long pid() {
+  public String zone() {
+return SourceHost.ZONE;
+}
+
+@Override
+public long pid() {
     return ProcessIdentity.SELF.pid();
   }
 

@@ -17,7 +17,18 @@ public final class SourceHost {
 
   public static final String OF_PROCESS = find();
 
+  static final String ZONE = findZone();
+
   private SourceHost() {}
+
+  private static String findZone() {
+    String zone = System.getenv().getOrDefault("SLICEWATCH_ZONE", "").strip();
+    if (!zone.matches("[\\w.:/-]{0,200}")) {
+      Warnings.warn("SLICEWATCH_ZONE is ignored, since no node could have this --zone: " + zone, null);
+      return "";
+    }
+    return zone;
+  }
 
   private static String find() {
     String place = System.getenv().getOrDefault(VARIABLE, "").strip();

@@ -31,7 +31,8 @@ final class LaneConnection implements Platform.Listener {
   private static final long TICK_GRAIN_NS = 10_000_000;
 
   private static final long SUSPECT_AFTER_NS = 400_000_000;
-  private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
+  private static final long LONGEST_SUSPECT_AFTER_NS = 8_000_000_000L;
+private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private static final int EAGER_ATTEMPTS = 20;
 
   /** From the last acknowledgement. After longer, the backup may have failed too. */
@@ -71,6 +72,7 @@ final class LaneConnection implements Platform.Listener {
   private Platform.@Nullable Connection socket;
   private String address = "";
   private int failedAttempts;
+private long suspectAfterNs = SUSPECT_AFTER_NS;
   private int slownessFactor = LEAST_SLOWNESS;
   private final QueuedReadings queue = new QueuedReadings();
   private boolean awaitsTime;
@@ -190,7 +192,7 @@ final class LaneConnection implements Platform.Listener {
     long nowNs = platform.monotonicNs();
     long delayNs = frameDueNs - nowNs;
     if (awaitsReply) {
-      long untilSuspectNs = awaitingSinceNs + SUSPECT_AFTER_NS - nowNs;
+      long untilSuspectNs = awaitingSinceNs + suspectAfterNs - nowNs;
       delayNs = Math.min(delayNs, untilSuspectNs > 0 ? untilSuspectNs : Protocol.PERIOD_NS);
     }
     platform.schedule(Math.max(0, delayNs), tick);
@@ -252,7 +254,7 @@ final class LaneConnection implements Platform.Listener {
   /** Tells the primary where the standby connection is, so that it knows when it can hand over. */
   void reportStandby() {
     if (socket != null && isWelcomed) {
-      socket.send(new Request.StandsBy(platform.monotonicNs(), standby.parkedAt()).encode());
+      socket.send(new Request.StandsBy(platform.monotonicNs(), standby.parkedAt(), platform.zone()).encode());
     }
   }
 
@@ -279,7 +281,7 @@ final class LaneConnection implements Platform.Listener {
     if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
       slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
-    } else if (silentNs >= SUSPECT_AFTER_NS) {
+    } else if (silentNs >= suspectAfterNs) {
       doubtPrimary();
     }
   }
@@ -380,7 +382,10 @@ final class LaneConnection implements Platform.Listener {
     hasAnswered = true;
     try {
       Reply reply = Reply.decode(bytes, offset, length);
-      // Even a lane that can commit nothing tells the time, its credit and its backup.
+      if (awaitsReply && reply instanceof Reply.Ack) {
+learnPace(heardNs - awaitingSinceNs);
+}
+// Even a lane that can commit nothing tells the time, its credit and its backup.
       awaitsReply &=
           reply instanceof Reply.Time
               || reply instanceof Reply.SendAgain
@@ -391,6 +396,15 @@ final class LaneConnection implements Platform.Listener {
       sender.warn(address + ": " + e.getMessage());
       fail(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Each doubt costs some node a connection. An overloaded lane is late for all its sources every
+   * time, so they come to expect that, and forget it over their next ten or twenty prompt answers.
+   */
+  private void learnPace(long tookNs) {
+long expectedNs = Math.max(2 * tookNs, suspectAfterNs - suspectAfterNs / 8);
+    suspectAfterNs = Math.max(SUSPECT_AFTER_NS, Math.min(expectedNs, LONGEST_SUSPECT_AFTER_NS));
   }
 
   private void observe(ClockReading reading) {

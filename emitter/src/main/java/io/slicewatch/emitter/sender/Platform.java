@@ -71,6 +71,11 @@ public interface Platform extends Spool.Allocator {
 
   String hostName();
 
+  /** Returns the host's zone as the nodes name it, or an empty string. */
+  default String zone() {
+    return "";
+  }
+
   long pid();
 
   /** Runs a task on the sender's thread, after those given before it. Any thread. */

@@ -35,6 +35,7 @@ public final class ClusterAccess {
   private static final Duration MAP_CHECK = Duration.ofMillis(50);
 
   private final NodeRuntime runtime;
+private final RecentAnswer<StatusReport> status = new RecentAnswer<>(System::nanoTime, () -> StatusReport.of(Survey.take(this, _ -> true), node()));
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
@@ -42,6 +43,12 @@ public final class ClusterAccess {
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;
     this.maps = maps;
+  }
+
+  /** The whole cluster's status, which in a large one may be some seconds old. */
+  StatusReport status() {
+    ClusterMap map = maps.get();
+    return status.get(map == null ? 0 : map.members().size());
   }
 
   /** This node's ID. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Findings(@Nullable Integer leader, List<Trouble> troubles) {
   public static Findings of(ClusterAccess cluster) {
-    StatusReport status = StatusReport.of(Survey.take(cluster, _ -> true), cluster.node());
+    StatusReport status = cluster.status();
     List<Trouble> troubles = new ArrayList<>();
     for (Waits.Wait wait : status.waits()) {
       String rules =

@@ -27,7 +27,7 @@ final class StatusRoutes {
     return List.of(
         Route.read(
             "/v1/status",
-            _ -> Answer.json(StatusReport.of(Survey.take(cluster, _ -> true), cluster.node()))),
+            _ -> Answer.json(cluster.status())),
         Route.open("/healthz", _ -> health()),
         Route.open("/readyz", _ -> readiness()));
   }

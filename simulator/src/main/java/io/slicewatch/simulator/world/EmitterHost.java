@@ -90,7 +90,12 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
-  public long monotonicNs() {
+  public String zone() {
+return "zone-" + host.id() % 3;
+}
+
+@Override
+public long monotonicNs() {
     return host.monotonicNs();
   }
 

@@ -173,7 +173,7 @@ final class LaneRig implements Log {
     fallBackTo(head);
     tell(
         new FeedMessage.Subscribe(
-            List.of(new FeedMessage.Subscription(0, 0, 0, -1, 0, 0, 0, 0, 0, judgedNs))));
+            List.of(new FeedMessage.Subscription(0, 0, 0, -1, 0, 0, 0, 0, 0, judgedNs)), true));
   }
 
   @Override

@@ -1,5 +1,12 @@
 package io.slicewatch.simulator.control;
 
+import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.map.LogChain;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
@@ -12,37 +19,60 @@ import org.junit.jupiter.api.Test;
 class GrowthTest {
   private static final int SECONDS = 2;
 
+  private final int nodes = Integer.getInteger("nodes", 96);
+  private final int[] frames = new int[nodes];
+  private final Map<String, Integer> byType = new TreeMap<>();
+  private final Map<String, Integer> leadersByType = new TreeMap<>();
+
+  /** Each as its two nodes. A real one takes a TLS handshake. */
+  private final Set<List<Integer>> feedLinks = new HashSet<>();
+
   @Test
   void noNodeIsFloodedWhenIdleNorWhileALaneFailsOver() {
-    int nodes = Integer.getInteger("nodes", 96);
     try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
+      rig.world.network().addObserver(this::count);
       rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
-      rig.run(1);
-      int[] frames = new int[nodes];
-      Map<String, Integer> byType = new TreeMap<>();
-      rig.world
-          .network()
-          .addObserver((from, to, message) -> {
-            if (from.node() != to.node() && Math.max(from.node(), to.node()) < nodes) {
-              frames[from.node()]++;
-              frames[to.node()]++;
-              byType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
-            }
-          });
-      for (boolean failing : new boolean[] {false, true}) {
-        if (failing) {
-          rig.host(rig.map(0).lanes().getLast().primary().node()).losePower();
-        }
-        rig.run(SECONDS);
-        int most = Arrays.stream(frames).max().orElseThrow() / SECONDS;
-        int mean = Arrays.stream(frames).sum() / nodes / SECONDS;
-        System.out.printf(
-            "%d nodes: mean %d, most %d frames a second; %s%n", nodes, mean, most, byType);
-        assertThat(most).as("frames a second of %s", byType).isLessThan(2_500);
-        Arrays.fill(frames, 0);
-        byType.clear();
+      rig.run(4 + nodes / 100);
+      assertNoFlood(rig);
+      assertThat(leadersByType).as("the leader's frames").containsKey("Heartbeat").doesNotContainKey("Knock");
+
+      List<Integer> primaries = rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
+      LogChain lane = rig.map(0).lanes().stream()
+          .filter(each -> !primaries.contains(each.open().holders().getLast()))
+          .findFirst()
+          .orElseThrow();
+      int linksBefore = feedLinks.size();
+      rig.host(lane.primary().node()).losePower();
+      assertNoFlood(rig);
+
+      assertThat(rig.map(0).log(lane.id()).primary()).isNotEqualTo(lane.primary());
+      assertThat(feedLinks.size()).as("links after the failover").isEqualTo(linksBefore);
+    }
+  }
+
+  private void count(Address from, Address to, Message message) {
+    if (from.node() != to.node() && Math.max(from.node(), to.node()) < nodes) {
+      frames[from.node()]++;
+      frames[to.node()]++;
+      byType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+      if (to.node() == 0) {
+        leadersByType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+      }
+      if (message instanceof FeedMessage) {
+        feedLinks.add(List.of(from.node(), to.node()));
       }
     }
+  }
+
+  private void assertNoFlood(ControlRig rig) {
+    Arrays.fill(frames, 0);
+    byType.clear();
+    leadersByType.clear();
+    rig.run(SECONDS);
+    int most = Arrays.stream(frames).max().orElseThrow() / SECONDS;
+    int mean = Arrays.stream(frames).sum() / nodes / SECONDS;
+    System.out.printf("%d nodes: mean %d, most %d frames a second; %s%n", nodes, mean, most, byType);
+    assertThat(most).as("frames a second of %s", byType).isLessThan(2_500);
   }
 
   private static boolean isLive(ClusterMap map) {
