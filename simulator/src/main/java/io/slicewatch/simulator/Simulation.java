@@ -21,6 +21,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
 import io.slicewatch.simulator.oracle.Tally;
@@ -56,9 +57,6 @@ public final class Simulation {
 
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
-
-  /** Seeds from this on use the whole language. Lower ones give the runs that they always have. */
-  private static final long WHOLE_LANGUAGE = 1_000_000_000;
 
 /** Seeds from this on also have three zones, unless nodes share machines. */
 private static final long WITH_ZONES = 5_000_000_000L;
@@ -98,7 +96,8 @@ private static final long WITH_ZONES = 5_000_000_000L;
     this.tenants =
         Stream.of(Tenant.Fate.values())
             .map(fate ->
-                new Tenant(fate, world.newRandom(), !overloads, recipe.seed() >= WHOLE_LANGUAGE))
+                new Tenant(
+                    fate, world.newRandom(), !overloads, TenantRules.Language.of(recipe.seed())))
             .toList();
     Shape shape = Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2);
     int zones = recipe.seed() >= WITH_ZONES && shape.machines() == shape.nodes() ? 3 : 0;

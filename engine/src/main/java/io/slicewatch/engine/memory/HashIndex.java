@@ -43,6 +43,7 @@ public final class HashIndex {
   private int size;
 
   private @Nullable FrozenIndex frozen;
+  private @Nullable HashBits filter;
 
   /** Outside these sizes there is resizing to do. */
   private long minQuietSize;
@@ -66,6 +67,16 @@ public final class HashIndex {
     return at < drained ? rebuiltHome(hash) : Buckets.home(blocks.address(at), hash);
   }
 
+  /** Does the same for the first so many of some hashes. */
+  public void homes(int[] hashes, int count, long[] into) {
+    blocks.homes(hashes, count, into);
+    for (int i = 0; drained > 0 && i < count; i++) {
+      // Which row of blocks has a hash cannot be predicted.
+      long ifRebuilt = ((long) blocks.blockOf(hashes[i]) - drained) >> 63;
+      into[i] ^= (into[i] ^ rebuiltHome(hashes[i])) & ifRebuilt;
+    }
+  }
+
   /** Returns the first {@linkplain Buckets slot} with a hash, or 0. It is good until a change. */
   public long find(int hash) {
     return Buckets.find(home(hash), hash);
@@ -76,6 +87,26 @@ public final class HashIndex {
     return find(hash) != 0 || isFrozen(hash);
   }
 
+  /**
+   * Returns a filter that has every hash here, and is quicker to ask. It is null if the index is
+   * large or partly frozen, and is good until the next call.
+   */
+  public @Nullable HashBits filter() {
+    if (frozen != null || size > HashBits.MOST_HASHES) {
+      filter = null;
+    } else if (filter == null || filter.isCrowded()) {
+      finishResizing();
+      filter = new HashBits(size);
+      long[] pairs = slabs.scratch();
+      for (int block = 0; block < blocks.length; block++) {
+        for (int i = Buckets.list(blocks.address(block), pairs) - 1; i >= 0; i--) {
+          filter.add((int) (pairs[i] >>> 32));
+        }
+      }
+    }
+    return filter;
+  }
+
   /** Returns the next slot with the same hash, or 0. */
   public long findNext(int hash, long slot) {
     return Buckets.findNext(home(hash), hash, slot);
@@ -84,6 +115,9 @@ public final class HashIndex {
   public void add(int hash, int value) {
     if (blocks.length == 0) {
       start();
+    }
+    if (filter != null) {
+      filter.add(hash);
     }
     long leftOut = Buckets.add(home(hash), hash, value);
     if (leftOut != Buckets.NOTHING) {

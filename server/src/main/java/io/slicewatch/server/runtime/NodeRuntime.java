@@ -1,7 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -36,11 +33,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final Peers peers;
   private final Listeners listeners = new Listeners();
   private final Map<Address, ActorContext> actors = new ConcurrentHashMap<>();
-  private final Map<Long, CompletableFuture<Message>> callers = new ConcurrentHashMap<>();
+  private final Callers callers = new Callers();
   private final LongAdder droppedMessages = new LongAdder();
-
-  /** Starts at random, so that a late reply to an earlier process finds no caller. */
-  private final AtomicLong nextCaller = new AtomicLong(SEEDS.nextLong());
 
   private boolean closed;
 
@@ -91,7 +85,8 @@ public final class NodeRuntime implements AutoCloseable {
       throw new IllegalStateException(address + " is running already");
     }
     if (!closed) {
-      ActorContext context = new ActorContext(this, address, workers.acquire(address), factory);
+      ActorContext context =
+          new ActorContext(this, address, workers.acquire(address, peers.firstDataLoop()), factory);
       actors.put(address, context);
       context.start();
     }
@@ -103,13 +98,8 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Sends a message from outside the actors. The first reply completes the future. */
   public CompletableFuture<Message> ask(Address to, Message message, Duration timeout) {
-    long caller = nextCaller.incrementAndGet();
     CompletableFuture<Message> reply = new CompletableFuture<>();
-    callers.put(caller, reply);
-    var _ =
-        reply
-            .orTimeout(timeout.toNanos(), NANOSECONDS)
-            .whenComplete((_, _) -> callers.remove(caller));
+    long caller = callers.add(reply, timeout);
     send(new Address(node, Address.Kind.CALLER, caller), to, message);
     return reply;
   }
@@ -136,7 +126,7 @@ public final class NodeRuntime implements AutoCloseable {
     if (to.node() != node) {
       peers.send(new Envelope(from, to, message));
     } else if (to.kind() == Address.Kind.CALLER) {
-      answer(to, message);
+      callers.answer(to.id(), message);
     } else {
       ActorContext actor = actors.get(to);
       if (actor != null) {
@@ -163,19 +153,12 @@ public final class NodeRuntime implements AutoCloseable {
 
   private void receive(Envelope envelope, int sizeBytes) {
     if (envelope.to().kind() == Address.Kind.CALLER) {
-      answer(envelope.to(), envelope.message());
+      callers.answer(envelope.to().id(), envelope.message());
       return;
     }
     ActorContext actor = actors.get(envelope.to());
     if (actor != null && !actor.offer(envelope.from(), envelope.message(), sizeBytes)) {
       droppedMessages.increment();
-    }
-  }
-
-  private void answer(Address caller, Message reply) {
-    CompletableFuture<Message> waiting = callers.get(caller.id());
-    if (waiting != null) {
-      waiting.complete(reply);
     }
   }
 }
