@@ -58,8 +58,8 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
-/** Seeds from this on also have three zones, unless nodes share machines. */
-private static final long WITH_ZONES = 5_000_000_000L;
+  /** Seeds from this on also have three zones, unless nodes share machines. */
+  private static final long WITH_ZONES = 5_000_000_000L;
 
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;

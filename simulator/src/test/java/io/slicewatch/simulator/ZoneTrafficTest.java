@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -25,16 +26,18 @@ class ZoneTrafficTest {
     }
     try (Pingers rig = new Pingers(6, 3, ZONES)) {
       List<Integer> feedingBackups = new ArrayList<>();
-      rig.world.network().addObserver((from, to, message) -> {
-        if (message instanceof FeedMessage.Delivery delivery) {
-          List<Integer> pair = rig.lane(delivery.lane()).open().holders();
-          if (from.node() % ZONES != to.node() % ZONES) {
-            assertThat(pair).noneMatch(copy -> copy % ZONES == to.node() % ZONES);
-          } else if (from.node() == pair.getLast()) {
-            feedingBackups.add(delivery.lane());
-          }
-        }
-      });
+      rig.world
+          .network()
+          .addObserver((from, to, message) -> {
+            if (message instanceof FeedMessage.Delivery delivery) {
+              List<Integer> pair = rig.lane(delivery.lane()).open().holders();
+              if (from.node() % ZONES != to.node() % ZONES) {
+                assertThat(pair).noneMatch(copy -> copy % ZONES == to.node() % ZONES);
+              } else if (from.node() == pair.getLast()) {
+                feedingBackups.add(delivery.lane());
+              }
+            }
+          });
       rig.ping(10);
       assertThat(rig.takeWorstAlert()).isLessThan(withoutZones.plusMillis(50));
 
@@ -81,7 +84,8 @@ class ZoneTrafficTest {
     return rig.cluster.map().lanes().stream()
         .map(LogChain::primary)
         .filter(primary -> primary.node() % ZONES == zone)
-        .map(primary -> rig.operator.await(primary, new LaneMessage.Query(false), Duration.ofSeconds(1)))
+        .map(primary ->
+            rig.operator.await(primary, new LaneMessage.Query(false), Duration.ofSeconds(1)))
         .mapToLong(status -> ((LaneStatus) status.orElseThrow()).accepted())
         .sum();
   }

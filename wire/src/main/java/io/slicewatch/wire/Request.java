@@ -40,8 +40,8 @@ public sealed interface Request {
   /**
    * Tells a lane where this connection has a standby connection, or with an empty address that it
    * has none. The first one also asks for {@link Reply.StandByAt}.
- *
- * @param zone the emitter's own, or empty
+   *
+   * @param zone the emitter's own, or empty
    */
   record StandsBy(long stampNs, String address, String zone) implements Request {
     private static final int TYPE = 9;

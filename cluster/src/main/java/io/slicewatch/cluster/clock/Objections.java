@@ -16,17 +16,17 @@ final class Objections {
 
   private final Map<Integer, Heard> byNode = new HashMap<>();
   private final Set<Integer> heeded = new HashSet<>();
-private int objectors;
+  private int objectors;
 
   /** Takes a node's word, with the figure that it objects with, if it does. */
   void hear(int node, @Nullable Long objection, long nowNs) {
     Heard before = byNode.put(node, new Heard(objection, nowNs));
-if (objection == null) {
-objectors -= before == null || before.objection == null ? 0 : 1;
+    if (objection == null) {
+      objectors -= before == null || before.objection == null ? 0 : 1;
       heeded.remove(node);
     } else {
       byNode.values().removeIf(heard -> nowNs - heard.atNs > LATELY_NS);
-objectors = figures().size();
+      objectors = figures().size();
     }
   }
 

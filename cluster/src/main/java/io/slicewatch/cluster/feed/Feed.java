@@ -1,11 +1,10 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
 import io.slicewatch.cluster.lane.LaneEntries;
-import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
@@ -79,7 +78,8 @@ public final class Feed {
       Context context,
       NodeServices services,
       ClusterMap map,
-      int lane, CommittedLog log,
+      int lane,
+      CommittedLog log,
       LaneEntries entries,
       LongSupplier reliefNs) {
     this.reliefNs = reliefNs;
@@ -118,8 +118,9 @@ public final class Feed {
 
   public void receive(Address from, Message message) {
     switch (message) {
-      case FeedMessage.Subscribe progress when !progress.wantsEntries() -> subscribers.updateFedElsewhere(from, progress.subscriptions(), context.monotonicNs());
-case FeedMessage.Subscribe subscribe -> {
+      case FeedMessage.Subscribe progress when !progress.wantsEntries() ->
+          subscribers.updateFedElsewhere(from, progress.subscriptions(), context.monotonicNs());
+      case FeedMessage.Subscribe subscribe -> {
         subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
         List<Subscriber> heard = subscribers.of(subscribe.subscriptions());
         send(heard);
@@ -164,8 +165,8 @@ case FeedMessage.Subscribe subscribe -> {
     tick = null;
     serveLive();
     if (map.log(lane).primary().equals(context.self())) {
-shared.sampler().report(map.lanes().size());
-}
+      shared.sampler().report(map.lanes().size());
+    }
   }
 
   private void serveLive() {
@@ -195,10 +196,10 @@ shared.sampler().report(map.lanes().size());
 
   private long shareOf(HeapShare share) {
     int self = context.self().node();
-int lanesHere = 0;
+    int lanesHere = 0;
     for (LogChain each : map.lanes()) {
-int place = each.open().holders().indexOf(self);
-lanesHere += place == 0 || (place > 0 && FeedZones.backupFeeds(map, each)) ? 1 : 0;
+      int place = each.open().holders().indexOf(self);
+      lanesHere += place == 0 || (place > 0 && FeedZones.backupFeeds(map, each)) ? 1 : 0;
     }
     return share.bytes(services.memoryBytes(), lanesHere);
   }

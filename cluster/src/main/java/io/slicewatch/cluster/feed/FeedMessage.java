@@ -40,11 +40,14 @@ public interface FeedMessage extends Message {
   /**
    * All the subscriptions of one node.
    *
-   * @param wantsEntries false if the backup feeds the node, and this only tells the primary how far its copies are
+   * @param wantsEntries false if the backup feeds the node, and this only tells the primary how far
+   *     its copies are
    */
   record Subscribe(List<Subscription> subscriptions, boolean wantsEntries) implements FeedMessage {}
 
-  /** From a node with shards to a lane's backup, and back, so that a failover finds the links open. */
+  /**
+   * From a node with shards to a lane's backup, and back, so that a failover finds the links open.
+   */
   record OpenLink() implements FeedMessage {}
 
   /** From the primary's feed to the backup's: see {@link Delivery#reliefNs}. */

@@ -7,8 +7,8 @@ import io.slicewatch.cluster.runtime.Address;
 
 /**
  * Decides which copy of a lane feeds a node. The backup feeds its own zone, whose shards would
- * otherwise get from another zone what has crossed into theirs already. It has to route every entry a
- * second time for that, so without zones only the primary feeds.
+ * otherwise get from another zone what has crossed into theirs already. It has to route every entry
+ * a second time for that, so without zones only the primary feeds.
  */
 public final class FeedZones {
   private FeedZones() {}

@@ -50,7 +50,8 @@ final class Subscribers {
     return !fedElsewhere.isEmpty();
   }
 
-  private static void renew(Map<Long, Subscriber> byCopy, Address from, List<Subscription> subscriptions, long nowNs) {
+  private static void renew(
+      Map<Long, Subscriber> byCopy, Address from, List<Subscription> subscriptions, long nowNs) {
     for (Subscription subscription : subscriptions) {
       Subscriber subscriber = byCopy.get(subscription.copy());
       if (subscriber == null || subscriber.session != subscription.session()) {
@@ -62,7 +63,7 @@ final class Subscribers {
   }
 
   void dropSilentSince(long timeNs) {
-fedElsewhere.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
+    fedElsewhere.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
     byCopy.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
   }
 
@@ -184,7 +185,7 @@ fedElsewhere.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
    */
   long takenNs() {
     List<Subscriber> byFirst = new ArrayList<>(all());
-byFirst.addAll(fedElsewhere.values());
+    byFirst.addAll(fedElsewhere.values());
     byFirst.sort(Comparator.comparing(each -> each.range));
     PriorityQueue<Subscriber> over =
         new PriorityQueue<>(Comparator.comparingLong((Subscriber each) -> each.takenNs).reversed());

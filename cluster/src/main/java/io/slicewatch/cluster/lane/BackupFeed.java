@@ -24,7 +24,8 @@ final class BackupFeed {
   private @Nullable Feed feed;
   private long reliefNs;
 
-  BackupFeed(Context context, NodeServices services, int lane, CommittedLog log, LaneState committed) {
+  BackupFeed(
+      Context context, NodeServices services, int lane, CommittedLog log, LaneState committed) {
     this.context = context;
     this.services = services;
     this.lane = lane;

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.log.CommittedLog;
-import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -25,7 +25,7 @@ public final class Lane implements LogOwner {
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable Primary primary;
-private @Nullable BackupFeed backupFeed;
+  private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
 
   public Lane(
@@ -49,8 +49,8 @@ private @Nullable BackupFeed backupFeed;
     if (primary != null) {
       primary.committed(offset, entry);
     } else if (backupFeed != null) {
-backupFeed.committed(offset, entry);
-}
+      backupFeed.committed(offset, entry);
+    }
   }
 
   @Override
@@ -60,11 +60,11 @@ backupFeed.committed(offset, entry);
 
   @Override
   public void follow(CommittedLog log) {
-backupFeed = new BackupFeed(context, services, lane, log, committed);
-}
+    backupFeed = new BackupFeed(context, services, lane, log, committed);
+  }
 
-@Override
-public void lead(Log log) {
+  @Override
+  public void lead(Log log) {
     Loss loss = log.lastLoss();
     if (loss != null && loss.endOffset() == log.committedEnd()) {
       resumption = new Resumption(context, judgedNs -> serve(log, Math.min(judgedNs, loss.atNs())));
@@ -88,11 +88,11 @@ public void lead(Log log) {
 
   @Override
   public boolean hasReadersAtBackup() {
-return FeedZones.backupFeeds(map, map.log(lane));
-}
+    return FeedZones.backupFeeds(map, map.log(lane));
+  }
 
-@Override
-public boolean hasClients() {
+  @Override
+  public boolean hasClients() {
     return primary != null && !primary.standbys().isEmpty();
   }
 
@@ -115,8 +115,8 @@ public boolean hasClients() {
     } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
       resumption.receive(subscribe, map);
     } else if (backupFeed != null) {
-backupFeed.receive(from, message, map);
-}
+      backupFeed.receive(from, message, map);
+    }
     if (message instanceof MapUpdate update) {
       map = update.map();
       promoteParked();
@@ -125,10 +125,10 @@ backupFeed.receive(from, message, map);
 
   @Override
   public void resign() {
-if (backupFeed != null) {
-backupFeed.close();
-backupFeed = null;
-}
+    if (backupFeed != null) {
+      backupFeed.close();
+      backupFeed = null;
+    }
     if (resumption != null) {
       resumption.close();
       resumption = null;

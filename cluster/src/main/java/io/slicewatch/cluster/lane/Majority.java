@@ -21,7 +21,9 @@ final class Majority {
   /** Often enough that a frontier need not wait for the answers. */
   private static final long KNOCK_NS = Duration.ofMillis(150).toNanos();
 
-  /** So many lanes spare the first voter, which usually leads, for as long as the others will do. */
+  /**
+   * So many lanes spare the first voter, which usually leads, for as long as the others will do.
+   */
   private static final int MANY_LANES = 16;
 
   private static final long OVERDUE_NS = 2 * KNOCK_NS;
@@ -50,8 +52,10 @@ final class Majority {
     others.forEach(node -> heardNsByVoter.putIfAbsent(node, nowNs - Watch.NEWCOMER_SLACK_NS));
     if (nowNs - knockedNs >= KNOCK_NS) {
       knockedNs = nowNs;
-      if (map.lanes().size() >= MANY_LANES && others.size() > othersNeeded + 1 && nowNs - heardNs() < OVERDUE_NS) {
-        others.remove(map.voters().getFirst());
+      if (map.lanes().size() >= MANY_LANES
+          && others.size() > othersNeeded + 1
+          && nowNs - heardNs() < OVERDUE_NS) {
+        others.remove(/* element */ map.voters().getFirst());
       }
       others.forEach(node -> context.send(Address.agent(node), new LogMessage.Knock()));
     }

@@ -489,7 +489,7 @@ final class Primary implements ClientListener {
     double seconds = REPORT_NS / 1e9;
     long events = committed.accepted() - reportedEvents;
     double cores = shedder.measure(REPORT_NS);
-shedder.planForZones(map, context.self().node(), context.random());
+    shedder.planForZones(map, context.self().node(), context.random());
     context.send(
         Address.agent(context.self().node()),
         new LaneLoad(lane, cores, events / seconds, connections));

@@ -32,7 +32,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private @Nullable Source lastSource;
   private List<String> nodes;
   private String zone = "";
-private int handle;
+  private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
   private boolean takesCredit;
@@ -98,11 +98,11 @@ private int handle;
   }
 
   /** The emitter's zone, or empty. */
-String zone() {
-return zone;
-}
+  String zone() {
+    return zone;
+  }
 
-private void data(DataFrame frame, byte[] bytes) {
+  private void data(DataFrame frame, byte[] bytes) {
     Source source = source(frame.handle());
     if (source.phase == Note.Phase.RETIRED) {
       throw new WireException("a retired source must say hello again");
@@ -167,9 +167,9 @@ private void data(DataFrame frame, byte[] bytes) {
       case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
       case Request.StandsBy where -> {
-zone = where.zone();
-lane.standbys().heard(client, where.address());
-}
+        zone = where.zone();
+        lane.standbys().heard(client, where.address());
+      }
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

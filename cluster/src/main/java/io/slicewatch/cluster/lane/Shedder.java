@@ -1,11 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.Collectors;
-import java.util.random.RandomGenerator;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.feed.FeedZones;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ObjIntConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Measures what each source costs its lane, and picks those that should move to another.
@@ -36,14 +36,17 @@ final class Shedder {
   private static final long PLAN_LASTS_NS = Duration.ofSeconds(2).toNanos();
 
   /** About 20 events a second. Below that, a source's bytes are not worth a move. */
-  private static final double LEAST_CORES_FOR_A_ZONE = (20 * EVENT_COST_NS + 2 * FRAME_COST_NS) / 1e9;
+  private static final double LEAST_CORES_FOR_A_ZONE =
+      (20 * EVENT_COST_NS + 2 * FRAME_COST_NS) / 1e9;
 
   private static final int MOST_MOVES_FOR_ZONES = 20;
 
   /** Short jobs, and a lane that is away for a restart, cause no move for a zone. */
   private static final long FIRST_STAY_NS = Duration.ofSeconds(30).toNanos();
 
-  /** A source that has been moved before may be out of its zone because the lanes there are busy. */
+  /**
+   * A source that has been moved before may be out of its zone because the lanes there are busy.
+   */
   private static final long LATER_STAY_NS = Duration.ofMinutes(10).toNanos();
 
   private final LaneState state;
@@ -108,13 +111,16 @@ final class Shedder {
       return;
     }
     Map<String, List<LogChain>> lanesByZone =
-        map.lanes().stream().collect(Collectors.groupingBy(lane -> FeedZones.zoneOf(map, lane.primary().node())));
+        map.lanes().stream()
+            .collect(Collectors.groupingBy(lane -> FeedZones.zoneOf(map, lane.primary().node())));
     Map<Source, List<LogChain>> strays = new LinkedHashMap<>();
     long nowNs = clock.nowNs();
     for (Source source : state.sources()) {
       String zone = source.session == null ? "" : source.session.zone();
       List<LogChain> near = zone.isEmpty() || zone.equals(here) ? null : lanesByZone.get(zone);
-      if (near != null && source.cores >= LEAST_CORES_FOR_A_ZONE && canMove(source)
+      if (near != null
+          && source.cores >= LEAST_CORES_FOR_A_ZONE
+          && canMove(source)
           && nowNs - source.greetedNs > (source.visit == 0 ? FIRST_STAY_NS : LATER_STAY_NS)) {
         strays.put(source, near);
       }
@@ -122,7 +128,10 @@ final class Shedder {
     strays.entrySet().stream()
         .sorted(Comparator.comparingDouble(stray -> -stray.getKey().cores))
         .limit(MOST_MOVES_FOR_ZONES)
-        .forEach(stray -> leaving.put(stray.getKey(), stray.getValue().get(random.nextInt(stray.getValue().size())).id()));
+        .forEach(stray ->
+            leaving.put(
+                stray.getKey(),
+                stray.getValue().get(random.nextInt(stray.getValue().size())).id()));
   }
 
   /** Names the sources whose turn has come, each with its new lane. */

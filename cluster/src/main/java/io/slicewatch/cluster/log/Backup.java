@@ -1,11 +1,5 @@
 package io.slicewatch.cluster.log;
 
-import java.util.function.Consumer;
-import java.util.List;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.log.LogMessage.Append;
 import io.slicewatch.cluster.log.LogMessage.Beat;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
@@ -13,6 +7,12 @@ import io.slicewatch.cluster.log.LogMessage.Resend;
 import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +26,12 @@ final class Backup extends Replica {
   private static final int TICKS_BETWEEN_RESTORES = 600;
 
   private final LogReader reader;
-private @Nullable LogOwner follower;
+  private @Nullable LogOwner follower;
   private long ticksSinceRestore;
 
   Backup(LogSite site, LogReader reader, OpenCopy copy) {
-super(site, copy);
-this.reader = reader;
+    super(site, copy);
+    this.reader = reader;
     follow(copy.head());
     copy.onSynced(this::report);
     report();
@@ -58,7 +58,8 @@ this.reader = reader;
       case SaveHead save -> {
         commitTo(save.head().offset());
         // The head lacks what only trimmed entries name, so the follower must not serve those.
-if (ticksSinceRestore > TICKS_BETWEEN_RESTORES && save.trimOffset() <= site.map().log(site.chain().id()).trimOffset()
+        if (ticksSinceRestore > TICKS_BETWEEN_RESTORES
+            && save.trimOffset() <= site.map().log(site.chain().id()).trimOffset()
             && save.head().offset() == tail.committed()) {
           follow(save.head());
         }
@@ -95,7 +96,9 @@ if (ticksSinceRestore > TICKS_BETWEEN_RESTORES && save.trimOffset() <= site.map(
 
   /** Until the map has this segment, it may also lack a trim that the segment's head has had. */
   void tellFollower(Address from, Message message) {
-    if (follower != null && (message instanceof MapUpdate || site.map().log(site.chain().id()).open().epoch() == epoch)) {
+    if (follower != null
+        && (message instanceof MapUpdate
+            || site.map().log(site.chain().id()).open().epoch() == epoch)) {
       follower.receive(from, message);
     }
   }
@@ -103,9 +106,9 @@ if (ticksSinceRestore > TICKS_BETWEEN_RESTORES && save.trimOffset() <= site.map(
   private void follow(Head head) {
     endFollower();
     follower = site.chain().id() == LogChain.VERDICTS ? null : site.newOwner(head);
-if (follower != null) {
-follower.follow(new FollowedLog(follower));
-}
+    if (follower != null) {
+      follower.follow(new FollowedLog(follower));
+    }
     ticksSinceRestore = 0;
   }
 
@@ -157,11 +160,15 @@ follower.follow(new FollowedLog(follower));
 
     @Override
     public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
-      reader.read(offset, tail.committed(), maxBytes, entries -> {
-        if (owner.equals(follower)) {
-          done.accept(entries);
-        }
-      });
+      reader.read(
+          offset,
+          tail.committed(),
+          maxBytes,
+          entries -> {
+            if (owner.equals(follower)) {
+              done.accept(entries);
+            }
+          });
     }
   }
 }

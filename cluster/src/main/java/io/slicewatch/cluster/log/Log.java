@@ -1,8 +1,6 @@
 package io.slicewatch.cluster.log;
 
 import io.slicewatch.cluster.map.Loss;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
@@ -41,5 +39,4 @@ public interface Log extends CommittedLog {
   default long lostEnd() {
     return 0;
   }
-
 }

@@ -162,8 +162,8 @@ public final class LogActor implements Actor {
     if (primary != null) {
       primary.owner().receive(from, message);
     } else if (replica instanceof Backup backup) {
-backup.tellFollower(from, message);
-}
+      backup.tellFollower(from, message);
+    }
   }
 
   private void receive(int node, LogMessage message) {
@@ -247,7 +247,9 @@ backup.tellFollower(from, message);
     } else {
       auditor.wrote(epoch);
       replica =
-          copy.segment().holders().getFirst() == site.node() ? lead(copy) : new Backup(site, reader, copy);
+          copy.segment().holders().getFirst() == site.node()
+              ? lead(copy)
+              : new Backup(site, reader, copy);
       handover = new Handover(site, replica);
     }
   }

@@ -176,12 +176,12 @@ final class Primary extends Replica implements Log {
     super.tick();
     disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
     if (watch.isTimeToSpeak()) {
-beat();
-}
-}
+      beat();
+    }
+  }
 
-private void beat() {
-tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
+  private void beat() {
+    tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
   }
 
   /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */
@@ -205,10 +205,10 @@ tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrep
       return;
     }
     long before = tail.committed();
-applyUpTo(Math.min(copy.synced(), backupSynced));
-if (leading && tail.committed() > before && owner.hasReadersAtBackup()) {
-beat();
-}
+    applyUpTo(Math.min(copy.synced(), backupSynced));
+    if (leading && tail.committed() > before && owner.hasReadersAtBackup()) {
+      beat();
+    }
     if (leading && headIsDue()) {
       Head head = new Head(tail.committed(), owner.head());
       bytesSinceHead = 0;

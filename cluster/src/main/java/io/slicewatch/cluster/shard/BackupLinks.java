@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Opens a node's links to and from each lane's backup before a failover needs them. Otherwise the new
- * primary of a large cluster would begin with two TLS handshakes for every node.
+ * Opens a node's links to and from each lane's backup before a failover needs them. Otherwise the
+ * new primary of a large cluster would begin with two TLS handshakes for every node.
  */
 final class BackupLinks {
   /** A new backup gets about 100 nodes a second, once the failover that made it one is over. */
@@ -41,7 +41,8 @@ final class BackupLinks {
       dueByLane.put(lane.id(), new Due(epoch, nowNs + FIRST_NS + turn * SPREAD_A_MEMBER_NS));
     } else if (nowNs - due.atNs >= 0) {
       dueByLane.put(lane.id(), new Due(epoch, nowNs + AGAIN_NS));
-      context.send(Address.log(lane.open().holders().getLast(), lane.id()), new FeedMessage.OpenLink());
+      context.send(
+          Address.log(lane.open().holders().getLast(), lane.id()), new FeedMessage.OpenLink());
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.feed.FeedTick;
+import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * tick however many shards the node has, and a shard wakes once a tick however many lanes there
  * are. The agent starts one on every node.
  *
- * <p>It also repeats the shards' subscriptions, to whichever node feeds it each lane. So a
- * shard that is busy stays subscribed, and need not notice a failover.
+ * <p>It also repeats the shards' subscriptions, to whichever node feeds it each lane. So a shard
+ * that is busy stays subscribed, and need not notice a failover.
  */
 public final class Dispatcher implements Actor {
   private static final long SERVICE_ID = 50;
@@ -43,7 +43,7 @@ public final class Dispatcher implements Actor {
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final Context context;
-private final BackupLinks backupLinks;
+  private final BackupLinks backupLinks;
   private final Map<Long, Following> byCopy = new TreeMap<>();
 
   /** Where each lane's last delivery came from. */
@@ -65,7 +65,7 @@ private final BackupLinks backupLinks;
 
   public Dispatcher(Context context, ClusterMap map) {
     this.context = context;
-this.backupLinks = new BackupLinks(context);
+    this.backupLinks = new BackupLinks(context);
     this.map = map;
   }
 
@@ -198,9 +198,7 @@ this.backupLinks = new BackupLinks(context);
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
         unansweredByLane.remove(lane.id());
-        context.send(
-            Address.agent(context.self().node()),
-            new ControlMessage.Unheard(feed.node()));
+        context.send(Address.agent(context.self().node()), new ControlMessage.Unheard(feed.node()));
       }
       // A new primary may take a moment to listen, so it is asked often until it answers.
       boolean answers = feed.equals(feeds.get(lane.id()));

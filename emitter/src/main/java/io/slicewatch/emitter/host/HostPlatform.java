@@ -73,11 +73,11 @@ final class HostPlatform implements Platform {
 
   @Override
   public String zone() {
-return SourceHost.ZONE;
-}
+    return SourceHost.ZONE;
+  }
 
-@Override
-public long pid() {
+  @Override
+  public long pid() {
     return ProcessIdentity.SELF.pid();
   }
 

@@ -24,7 +24,8 @@ public final class SourceHost {
   private static String findZone() {
     String zone = System.getenv().getOrDefault("SLICEWATCH_ZONE", "").strip();
     if (!zone.matches("[\\w.:/-]{0,200}")) {
-      Warnings.warn("SLICEWATCH_ZONE is ignored, since no node could have this --zone: " + zone, null);
+      Warnings.warn(
+          "SLICEWATCH_ZONE is ignored, since no node could have this --zone: " + zone, null);
       return "";
     }
     return zone;

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows where a cluster's lanes are, and asks its nodes for as long as somebody doubts that.
  *
- * <p>It keeps asking a node that answers, but only for a second at first, because that node may be the one
- * that is cut off. It does not wait for a host that is silent: the next poll asks another as well.
- * A node that has taken the connection gets longer, and twice as long for each other that has. They
- * may all be busy with the handshakes of thousands of processes that ask just as this one does.
+ * <p>It keeps asking a node that answers, but only for a second at first, because that node may be
+ * the one that is cut off. It does not wait for a host that is silent: the next poll asks another
+ * as well. A node that has taken the connection gets longer, and twice as long for each other that
+ * has. They may all be busy with the handshakes of thousands of processes that ask just as this one
+ * does.
  */
 final class DirectoryWatch {
   private static final long POLL_NS = 125_000_000;
@@ -104,7 +105,10 @@ final class DirectoryWatch {
       sender.progressed();
     }
     for (Query query : List.copyOf(queries)) {
-      boolean spent = query.answered && (!wanted || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
+      boolean spent =
+          query.answered
+              && (!wanted
+                  || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
       if (spent || nowNs - query.askedNs > limitNs) {
         query.close();

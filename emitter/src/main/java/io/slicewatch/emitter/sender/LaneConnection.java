@@ -32,7 +32,7 @@ final class LaneConnection implements Platform.Listener {
 
   private static final long SUSPECT_AFTER_NS = 400_000_000;
   private static final long LONGEST_SUSPECT_AFTER_NS = 8_000_000_000L;
-private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
+  private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private static final int EAGER_ATTEMPTS = 20;
 
   /** From the last acknowledgement. After longer, the backup may have failed too. */
@@ -73,7 +73,7 @@ private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private Platform.@Nullable Connection socket;
   private String address = "";
   private int failedAttempts;
-private long suspectAfterNs = SUSPECT_AFTER_NS;
+  private long suspectAfterNs = SUSPECT_AFTER_NS;
   private int slownessFactor = LEAST_SLOWNESS;
   private final QueuedReadings queue = new QueuedReadings();
   private boolean awaitsTime;
@@ -260,7 +260,9 @@ private long suspectAfterNs = SUSPECT_AFTER_NS;
   /** Tells the primary where the standby connection is, so that it knows when it can hand over. */
   void reportStandby() {
     if (socket != null && isWelcomed) {
-      socket.send(new Request.StandsBy(platform.monotonicNs(), standby.parkedAt(), platform.zone()).encode());
+      socket.send(
+          new Request.StandsBy(platform.monotonicNs(), standby.parkedAt(), platform.zone())
+              .encode());
     }
   }
 
@@ -395,9 +397,9 @@ private long suspectAfterNs = SUSPECT_AFTER_NS;
     try {
       Reply reply = Reply.decode(bytes, offset, length);
       if (awaitsReply && reply instanceof Reply.Ack) {
-learnPace(heardNs - awaitingSinceNs);
-}
-// Even a lane that can commit nothing tells the time, its credit and its backup.
+        learnPace(heardNs - awaitingSinceNs);
+      }
+      // Even a lane that can commit nothing tells the time, its credit and its backup.
       awaitsReply &=
           reply instanceof Reply.Time
               || reply instanceof Reply.SendAgain
@@ -415,7 +417,7 @@ learnPace(heardNs - awaitingSinceNs);
    * time, so they come to expect that, and forget it over their next ten or twenty prompt answers.
    */
   private void learnPace(long tookNs) {
-long expectedNs = Math.max(2 * tookNs, suspectAfterNs - suspectAfterNs / 8);
+    long expectedNs = Math.max(2 * tookNs, suspectAfterNs - suspectAfterNs / 8);
     suspectAfterNs = Math.max(SUSPECT_AFTER_NS, Math.min(expectedNs, LONGEST_SUSPECT_AFTER_NS));
   }
 

@@ -39,7 +39,9 @@ public final class ClusterAccess {
   private record DatedView(Reply.NodeView view, long askedNs) {}
 
   private final NodeRuntime runtime;
-private final RecentAnswer<StatusReport> status = new RecentAnswer<>(System::nanoTime, () -> StatusReport.of(Survey.take(this, _ -> true), node()));
+  private final RecentAnswer<StatusReport> status =
+      new RecentAnswer<>(
+          System::nanoTime, () -> StatusReport.of(Survey.take(this, _ -> true), node()));
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;

@@ -25,9 +25,7 @@ final class StatusRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.read(
-            "/v1/status",
-            _ -> Answer.json(cluster.status())),
+        Route.read("/v1/status", _ -> Answer.json(cluster.status())),
         Route.open("/healthz", _ -> health()),
         Route.open("/readyz", _ -> readiness()));
   }

@@ -98,7 +98,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     }
     EpollSocketChannel channel = new EpollSocketChannel();
     channel.config().setTcpUserTimeout(timeoutMs);
-PromptResends.askFor(channel);
+    PromptResends.askFor(channel);
     return channel;
   }
 

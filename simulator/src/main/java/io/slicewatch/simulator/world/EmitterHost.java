@@ -91,11 +91,11 @@ public final class EmitterHost implements Platform {
 
   @Override
   public String zone() {
-return "zone-" + host.id() % 3;
-}
+    return "zone-" + host.id() % 3;
+  }
 
-@Override
-public long monotonicNs() {
+  @Override
+  public long monotonicNs() {
     return host.monotonicNs();
   }
 

@@ -1,17 +1,17 @@
 package io.slicewatch.simulator.control;
 
-import io.slicewatch.cluster.feed.FeedMessage;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.map.LogChain;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -34,13 +34,18 @@ class GrowthTest {
       rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
       rig.run(4 + nodes / 100);
       assertNoFlood(rig);
-      assertThat(leadersByType).as("the leader's frames").containsKey("Heartbeat").doesNotContainKey("Knock");
+      assertThat(leadersByType)
+          .as("the leader's frames")
+          .containsKey("Heartbeat")
+          .doesNotContainKey("Knock");
 
-      List<Integer> primaries = rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
-      LogChain lane = rig.map(0).lanes().stream()
-          .filter(each -> !primaries.contains(each.open().holders().getLast()))
-          .findFirst()
-          .orElseThrow();
+      List<Integer> primaries =
+          rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
+      LogChain lane =
+          rig.map(0).lanes().stream()
+              .filter(each -> !primaries.contains(each.open().holders().getLast()))
+              .findFirst()
+              .orElseThrow();
       int linksBefore = feedLinks.size();
       rig.host(lane.primary().node()).losePower();
       assertNoFlood(rig);
@@ -71,7 +76,8 @@ class GrowthTest {
     rig.run(SECONDS);
     int most = Arrays.stream(frames).max().orElseThrow() / SECONDS;
     int mean = Arrays.stream(frames).sum() / nodes / SECONDS;
-    System.out.printf("%d nodes: mean %d, most %d frames a second; %s%n", nodes, mean, most, byType);
+    System.out.printf(
+        "%d nodes: mean %d, most %d frames a second; %s%n", nodes, mean, most, byType);
     assertThat(most).as("frames a second of %s", byType).isLessThan(2_500);
   }
 
