@@ -72,6 +72,11 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public String zone() {
+    return SourceHost.ZONE;
+  }
+
+  @Override
   public long pid() {
     return ProcessIdentity.SELF.pid();
   }
