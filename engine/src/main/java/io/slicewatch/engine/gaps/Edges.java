@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -12,8 +10,10 @@ import io.slicewatch.engine.races.RaceFacts;
 import io.slicewatch.engine.races.RaceFacts.Racers;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -111,7 +111,8 @@ final class Edges {
     RuleShape shape = cases.shape();
     return shape.version.variables().count() > 0
         && shape.masks.length == 1
-        && !shape.version.hasWindows() && !shape.readsTime
+        && !shape.version.hasWindows()
+        && !shape.readsTime
         && areSumsByTypes.computeIfAbsent(
             hidden.types() | shape.typeBit(trigger),
             types -> races().areSums(shape.writersOf(types)));

@@ -444,7 +444,8 @@ public final class RuleShape {
 
   /** Whether events of some types can give a whole binding an instance. */
   boolean mayCreate(long types) {
-    return Arrays.stream(writersOf(types)).filter(this::isFull)
+    return Arrays.stream(writersOf(types))
+        .filter(this::isFull)
         .anyMatch(trigger -> states(true).changed(States.ABSENT, trigger) != 0);
   }
 
