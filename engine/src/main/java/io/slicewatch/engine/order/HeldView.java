@@ -102,7 +102,10 @@ final class HeldView {
    * may have to be {@linkplain #narrowed narrowed}.
    */
   long windowEndNs(long afterNs, long limitNs, int events, long bytes) {
-    long endNs = hasFewerThan(events) ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
+    // Each window has surroundings to read, so a stretch that one may hold is not cut.
+    boolean isOne =
+        hasFewerThan(events) || (backlog == null && count(batches, afterNs, limitNs) <= 2L * events);
+    long endNs = isOne ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
     return Math.max(afterNs + 1, lastTime(afterNs, endNs, ns -> !outweighs(afterNs, ns, bytes)));
   }
 

@@ -155,15 +155,20 @@ final class RingPart {
     return true;
   }
 
-  /** Returns a bit for each error grade of the pages that may have a deadline in a stretch. */
-  int dueGrades(long afterNs, long untilNs) {
-    int grades = 0;
+  /** Returns the worst error grade of the deadlines in a stretch, or a known one that is worse. */
+  int worstGrade(long afterNs, long untilNs, int known) {
+    int worst = known;
     for (RingPage page = firstPage(); page != null && mayBeDue(page, untilNs); page = page.next) {
-      if (page.rows > 0 && lastDeadlineNs(page) > afterNs && firstDeadlineNs(page) <= untilNs) {
-        grades |= page.grades;
+      boolean mayHave =
+          page.rows > 0 && lastDeadlineNs(page) > afterNs && firstDeadlineNs(page) <= untilNs;
+      for (int number = 0; mayHave && number < page.count && page.grades >> worst > 1; number++) {
+        long row = page.address(number);
+        if (grade(row) > worst && !RowRing.hasEnded(row)) {
+          worst = deadlineNs(row) > afterNs && deadlineNs(row) <= untilNs ? grade(row) : worst;
+        }
       }
     }
-    return grades;
+    return worst;
   }
 
   private boolean mayBeDue(RingPage from, long untilNs) {

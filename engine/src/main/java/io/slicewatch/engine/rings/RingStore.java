@@ -431,11 +431,13 @@ public final class RingStore {
 
   /** The same for a rule's deadlines in (afterNs, untilNs]. */
   public int worstErrorNs(int rule, long afterNs, long untilNs) {
-    int grades = 1 << ErrorGrade.EXACT;
+    int grade = ErrorGrade.EXACT;
     for (RingPart part : partsOf(rule)) {
-      grades |= part.ring.rows > 0 && part.hasTimer() ? part.dueGrades(afterNs, untilNs) : 0;
+      if (part.ring.rows > 0 && part.hasTimer()) {
+        grade = part.worstGrade(afterNs, untilNs, grade);
+      }
     }
-    return ErrorGrade.errorNs(Integer.SIZE - 1 - Integer.numberOfLeadingZeros(grades));
+    return ErrorGrade.errorNs(grade);
   }
 
   /** Whether a rule may have an instance here. Those that have just expired count. */
