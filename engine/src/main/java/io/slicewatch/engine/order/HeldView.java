@@ -104,7 +104,8 @@ final class HeldView {
   long windowEndNs(long afterNs, long limitNs, int events, long bytes) {
     // Each window has surroundings to read, so a stretch that one may hold is not cut.
     boolean isOne =
-        hasFewerThan(events) || (backlog == null && count(batches, afterNs, limitNs) <= 2L * events);
+        hasFewerThan(events)
+            || (backlog == null && count(batches, afterNs, limitNs) <= 2L * events);
     long endNs = isOne ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
     return Math.max(afterNs + 1, lastTime(afterNs, endNs, ns -> !outweighs(afterNs, ns, bytes)));
   }
