@@ -58,6 +58,9 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
+  /** Seeds from this on also have three zones, unless nodes share machines. */
+  private static final long WITH_ZONES = 5_000_000_000L;
+
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
@@ -96,11 +99,9 @@ public final class Simulation {
                 new Tenant(
                     fate, world.newRandom(), !overloads, TenantRules.Language.of(recipe.seed())))
             .toList();
-    this.cluster =
-        new SimulatedCluster(
-            world,
-            Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2),
-            Nemesis.ruleFiles(tenants));
+    Shape shape = Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2);
+    int zones = recipe.seed() >= WITH_ZONES && shape.machines() == shape.nodes() ? 3 : 0;
+    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);

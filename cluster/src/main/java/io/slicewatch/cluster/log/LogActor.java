@@ -161,6 +161,8 @@ public final class LogActor implements Actor {
   private void tellOwner(Address from, Message message) {
     if (primary != null) {
       primary.owner().receive(from, message);
+    } else if (replica instanceof Backup backup) {
+      backup.tellFollower(from, message);
     }
   }
 
@@ -245,7 +247,9 @@ public final class LogActor implements Actor {
     } else {
       auditor.wrote(epoch);
       replica =
-          copy.segment().holders().getFirst() == site.node() ? lead(copy) : new Backup(site, copy);
+          copy.segment().holders().getFirst() == site.node()
+              ? lead(copy)
+              : new Backup(site, reader, copy);
       handover = new Handover(site, replica);
     }
   }
