@@ -19,8 +19,9 @@ for each source, that was 920 ns an event, a third of what the whole server may 
 A frame's arrival is the upper half of a reading: the moment that it was sent, and a cluster time that is surely later. That half is all that a late bound uses. A frame that is early shows a clock that ran fast,
 as the reading did.
 
-**A refusal costs what the old way did.** `SendAgain` carries the reading, so the frame has been the question, and the second one leaves as soon as it would have. I had planned a slack that adapts, and a pause after
-each refusal. Neither is needed.
+**A refusal costs what the old way did.** `SendAgain` carries the reading, so the frame has been the question, and the second one leaves as soon as it would have. So I thought that it needed no
+pause after a refusal. That holds for CPU and not for bytes: on a link throttled to 2 Mbit/s every record went twice, and alerts were 4.2 and 5.2 s late where they had been 2.9 and 3.2. A source now asks first
+while its last question was over 20 ms slower than usual.
 
 **What had put this off** was that bounds in the spool are final, so a frame that is refused or lost would need a correction that outlives its process. Now the spool never has a bound that is not proved. A tentative
 record keeps its moment where its late bound and lift would be, and whoever sends it again, an adopter too, needs a reading first.

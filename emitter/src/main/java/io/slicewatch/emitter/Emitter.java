@@ -205,7 +205,7 @@ public final class Emitter implements AutoCloseable {
 
   public EmitterStats stats() {
     Totals totals = session.totals();
-    long errorNs = sender.clusterTime().errorNs();
+    long errorNs = sender.clusterTime().boundNs();
     long dropped = totals.dropped() + recorder.strayCount();
     return new EmitterStats(
         totals.accepted(), dropped, totals.refused(), errorNs, session.problem());

@@ -267,6 +267,28 @@ class ErrorBoundTest {
         .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 3 * MS);
   }
 
+  @Test
+  void aLinkThatHasBecomeSlowIsNotSentEveryRecordTwice() {
+    host.lane.crowded = true;
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 100, 30);
+    host.hopNs = 100 * MS;
+    emitEvery(emitter, 100, 200);
+    host.run(3000);
+    assertThat(checked(host)).hasSize(230);
+    assertThat(host.lane.recordsAskedAgain).isBetween(1, 10);
+  }
+
+  @Test
+  void theStatedErrorCoversTheBoundsThatASlowLinkGives() {
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 100, 30);
+    host.hopNs = 200 * MS;
+    emitEvery(emitter, 100, 50);
+    long widestNs = checked(host).stream().mapToLong(Taken::lateNs).max().orElseThrow();
+    assertThat(widestNs).isGreaterThan(200 * MS).isLessThan(emitter.stats().clockErrorNs() * 9 / 8);
+  }
+
   /** This host has no unslewed clock, so only the arrival of a frame can show the step. */
   @ParameterizedTest
   @ValueSource(ints = {-19, -4, 4, 19})

@@ -86,6 +86,7 @@ final class FakeLane {
   int dataFrames;
   int acks;
   int timesTold;
+  int recordsAskedAgain;
 
   FakeLane(LongSupplier clock, List<String> nodes) {
     this.clock = clock;
@@ -167,6 +168,7 @@ final class FakeLane {
         return List.of();
       } else if (frame.isTentative() && !frame.arrivedAsExpected(reading)) {
         timesTold++;
+        recordsAskedAgain += frame.count();
         return List.of(new Reply.SendAgain(frame.handle(), source.records.size(), reading));
       } else if (overloaded && frame.count() > 0) {
         return List.of(new Reply.Backpressure(frame.handle(), source.records.size(), 100_000_000));

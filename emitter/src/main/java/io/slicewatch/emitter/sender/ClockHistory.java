@@ -101,6 +101,7 @@ final class ClockHistory {
 
   private final List<Reading> readings = new ArrayList<>();
   private long confirmedNs = Long.MIN_VALUE;
+  private long confirmedHighNs;
 
   /** Where the last search ended. Records come nearly in order. */
   private int foundIndex;
@@ -127,6 +128,16 @@ final class ClockHistory {
   /** Returns whether the clock has been seen to slew since the last reading. */
   boolean hasSlewed() {
     return slews.look() != last().slewedNs;
+  }
+
+  /** Returns whether the last question took far longer to arrive than those before it. */
+  boolean wasLastSlow() {
+    return last().retryNs() > 0;
+  }
+
+  /** Returns the greatest offset that the last confirmed moments can have had. */
+  long confirmedHighNs() {
+    return confirmedNs == Long.MIN_VALUE ? last().likelyHighNs : confirmedHighNs;
   }
 
   boolean isEmpty() {
@@ -246,6 +257,7 @@ final class ClockHistory {
               && nowNs - readings.get(i).askedNs >= retryNs;
       if (retryNs == 0 || wasRetried) {
         confirmedNs = readings.get(i).askedNs;
+        confirmedHighNs = readings.get(i).highNs;
       }
     }
   }

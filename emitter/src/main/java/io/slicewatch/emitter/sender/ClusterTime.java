@@ -54,6 +54,7 @@ public final class ClusterTime {
   private volatile long upperOffsetNs;
 
   private volatile long errorNs = Long.MAX_VALUE;
+  private volatile long boundNs = Long.MAX_VALUE;
   private volatile long readAtNs;
   private int firstReadings;
   private boolean measured;
@@ -88,6 +89,11 @@ public final class ClusterTime {
   /** Returns the most that the offset could be wrong by, as of the latest reading. */
   public long errorNs() {
     return errorNs;
+  }
+
+  /** Returns the same without assuming that the clock has run on, as an event's bound must. */
+  public long boundNs() {
+    return boundNs;
   }
 
   /** Returns a time that is surely past, and no later than any stamp from now on. */
@@ -249,5 +255,6 @@ public final class ClusterTime {
       upperOffsetNs = newNs;
     }
     errorNs = Math.max(highNs - newNs, newNs - lowNs);
+    boundNs = Math.max(errorNs, history.confirmedHighNs() - newNs);
   }
 }

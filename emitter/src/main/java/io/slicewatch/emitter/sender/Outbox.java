@@ -167,7 +167,7 @@ final class Outbox {
         && sealer.canSealTentatively(nowNs)
         && (!hasUnsent()
             || isOutOfCredit(creditNs)
-            || (creditNs >= time.fromMonotonic(nowNs)
+            || (creditNs >= time.fromMonotonic(nowNs) && !time.history().wasLastSlow()
                 && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES));
   }
 
