@@ -130,11 +130,6 @@ final class ClockHistory {
     return slews.look() != last().slewedNs;
   }
 
-  /** Returns whether the last question took far longer to arrive than those before it. */
-  boolean wasLastSlow() {
-    return last().retryNs() > 0;
-  }
-
   /** Returns the greatest offset that the last confirmed moments can have had. */
   long confirmedHighNs() {
     return confirmedNs == Long.MIN_VALUE ? last().likelyHighNs : confirmedHighNs;

@@ -76,6 +76,7 @@ final class LaneConnection implements Platform.Listener {
   private long suspectAfterNs = SUSPECT_AFTER_NS;
   private int slownessFactor = LEAST_SLOWNESS;
   private final QueuedReadings queue = new QueuedReadings();
+  private boolean isSlow;
   private boolean awaitsTime;
   private boolean awaitsReply;
   private long awaitingSinceNs;
@@ -150,6 +151,11 @@ final class LaneConnection implements Platform.Listener {
   /** Returns whether its sources leave longer than usual between acknowledgements. */
   boolean answersSeldom() {
     return isCrowded() && !standby.parkedAt().isEmpty();
+  }
+
+  /** Returns whether the last frame that the lane timed took far longer to arrive than usual. */
+  boolean isSlow() {
+    return isSlow;
   }
 
   boolean isCongested() {
@@ -422,6 +428,10 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void observe(ClockReading reading) {
+    if (!reading.equals(ClockReading.NONE)) {
+      long wayNs = reading.receivedNs() - sender.clusterTime().fromMonotonic(reading.stampNs());
+      isSlow = wayNs - ClockHistory.SHORTEST_STOP_NS > sender.clusterTime().errorNs();
+    }
     if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())) {
       sender.readings().heard();
     } else {

@@ -162,12 +162,12 @@ final class Outbox {
   }
 
   /** Returns whether a frame that is sent now may go without a reading first. */
-  boolean canBeTentative(long nowNs, long creditNs) {
+  boolean canBeTentative(long nowNs, long creditNs, boolean isLinkSlow) {
     return !isResending()
         && sealer.canSealTentatively(nowNs)
         && (!hasUnsent()
             || isOutOfCredit(creditNs)
-            || (creditNs >= time.fromMonotonic(nowNs) && !time.history().wasLastSlow()
+            || (creditNs >= time.fromMonotonic(nowNs) && !isLinkSlow
                 && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES));
   }
 

@@ -318,7 +318,7 @@ public final class Session extends Party {
     if (!lane.isCrowded()
         || !isFree
         || isAwaited()
-        || !outbox.canBeTentative(nowNs, lane.creditNs())) {
+        || !outbox.canBeTentative(nowNs, lane.creditNs(), lane.isSlow())) {
       return false;
     }
     sendFrame(lane, true);
