@@ -1,0 +1,94 @@
+package io.slicewatch.cli;
+
+/** The options of the commands that read a cluster's kept events, and the reading itself. */
+final class KeptEventOptions {
+  private static final long PROGRESS_EVERY_S = 2;
+
+  /** The newest events are kept a moment after they happen, which is no reason to complain. */
+  private static final long USUAL_LAG_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * What was played.
+   *
+   * @param isWhole whether nothing is missing after its start
+   */
+  record Played(long fromNs, long untilNs, long events, boolean isWhole) {
+    String times() {
+      return "from " + VerdictJson.time(fromNs) + " to " + VerdictJson.time(untilNs);
+    }
+  }
+
+  @Option(names = "--since", paramLabel = "TIME", converter = Units.Moment.class,
+      description = "Start here: RFC 3339, or an age such as 24h. Default: the oldest kept event.")
+  @Nullable Instant since;
+
+  @Option(names = "--until", paramLabel = "TIME", converter = Units.Moment.class,
+      description = "Stop here. Default: now.")
+  @Nullable Instant until;
+
+  @Option(names = "--read-rate", paramLabel = "SIZE",
+      description = "Read at most this much a second from the nodes. Default: 100m.")
+  String readRate = "100m";
+
+  @Option(names = "--temp-dir", paramLabel = "DIR",
+      description = "Where events wait for a slow source, if they do not fit in memory.")
+  Path tempDir = Path.of(System.getProperty("java.io.tmpdir"));
+
+  static KeptCatalog catalog(ClusterClient client) {
+    return Codec.decode(client.bytes("/v1/kept-events", null, KeptPages.TIMEOUT_MS), KeptCatalog.class);
+  }
+
+  long sinceNs() {
+    return since == null ? 0 : nanos(since);
+  }
+
+  static long nanos(Instant time) {
+    return TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time));
+  }
+
+  /** Plays the events from a time on. Progress, and what is missing, go to standard error. */
+  Played play(ClusterClient client, KeptCatalog catalog, long fromNs, boolean isFresh, List<? extends Playback.Audience> audiences) {
+    long untilNs = Math.min(catalog.nowNs(), until == null ? Long.MAX_VALUE : nanos(until));
+    long bytesPerSecond = Units.bytesIn(readRate);
+    if (bytesPerSecond == 0) {
+      throw CommandFailure.badInput("--read-rate takes a size such as 20m or 1g");
+    } else if (sinceNs() > untilNs) {
+      throw CommandFailure.badInput("--since is later than " + (until == null ? "now" : "--until"));
+    }
+    catalog.silentNodes().forEach(KeptPages::noteSilent);
+    try (FileSpill spill = new FileSpill(tempDir);
+        ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor()) {
+      Playback playback = new Playback(catalog, new KeptPages(client, bytesPerSecond), spill);
+      Runnable report = () -> System.err.println(
+          "read " + CheckCommand.count(playback.events(), "event") + ": " + playback.percentOfWayTo(untilNs) + "%");
+      var _ = progress.scheduleWithFixedDelay(report, PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
+      List<Playback.Stretch> played = playback.play(fromNs, untilNs, isFresh, audiences);
+      if (played.isEmpty()) {
+        throw CommandFailure.unfinished("the nodes that answer have not kept the events of that time; see 'slicewatch retention'");
+      }
+      if (since != null && played.getFirst().fromNs() > fromNs) {
+        TraceFileOptions.note("events are kept only from " + VerdictJson.time(played.getFirst().fromNs()));
+      }
+      return new Played(played.getFirst().fromNs(), played.getLast().untilNs(), playback.events(), noteHoles(played, untilNs));
+    }
+  }
+
+  /** Returns whether there are none. */
+  private static boolean noteHoles(List<Playback.Stretch> played, long untilNs) {
+    boolean isWhole = true;
+    for (int i = 0; i < played.size(); i++) {
+      Playback.Stretch stretch = played.get(i);
+      boolean isLast = i + 1 == played.size();
+      if (!isLast || stretch.untilNs() < untilNs - USUAL_LAG_NS) {
+        isWhole = false;
+        TraceFileOptions.note("skipped the time from %s to %s, since no node that answers has all its events"
+            .formatted(VerdictJson.time(stretch.untilNs()), VerdictJson.time(isLast ? untilNs : played.get(i + 1).fromNs())));
+      }
+      if (stretch.allRulesUntilNs() < stretch.untilNs() - USUAL_LAG_NS) {
+        TraceFileOptions.note("some rules got only as far as %s, where they wait for a source"
+            .formatted(VerdictJson.time(Math.max(stretch.fromNs(), stretch.allRulesUntilNs()))));
+      }
+    }
+    return isWhole;
+  }
+}

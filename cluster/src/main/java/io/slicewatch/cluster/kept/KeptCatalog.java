@@ -1,0 +1,17 @@
+package io.slicewatch.cluster.kept;
+
+/**
+ * What a cluster has kept, at one moment.
+ *
+ * @param lanes the ID of each of its lanes
+ * @param silentNodes those that did not say what they have
+ * @param declaredSinceNs by event type, since when JSON has been read as its present declaration
+ *     needs. Lanes get no more of a posted event than is declared
+ */
+public record KeptCatalog(
+    long nowNs, List<Integer> lanes, List<KeptFile> files, long bytes, List<Integer> silentNodes,
+    Map<String, Long> declaredSinceNs) {
+  List<KeptFile> filesOf(int lane) {
+    return files.stream().filter(file -> file.lane() == lane).toList();
+  }
+}

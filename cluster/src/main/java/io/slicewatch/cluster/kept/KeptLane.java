@@ -1,0 +1,112 @@
+package io.slicewatch.cluster.kept;
+
+/** Reads a lane's entries in order, each from whichever node's file has it. */
+final class KeptLane {
+  /** Events before a file may race with those this long after its start. */
+  private static final long REACH_NS = 2L * Protocol.MAX_ERROR_NS;
+
+  private final Playback.Pages pages;
+
+  /** The files that have not been opened, by first offset. */
+  private final List<KeptFile> files;
+
+  private LaneReplay replay = new LaneReplay();
+  private @Nullable KeptReader reader;
+  private long nextOffset;
+
+  KeptLane(Playback.Pages pages, List<KeptFile> files) {
+    this.pages = pages;
+    this.files = new ArrayList<>(files);
+    this.files.sort(Comparator.comparingLong(KeptFile::firstOffset));
+  }
+
+  /** The earliest time that can be judged by reading a lane from this file on. */
+  static long usableFromNs(KeptFile file) {
+    return file.startNs() + REACH_NS;
+  }
+
+  /** The least time that {@link #seek} takes, or the greatest long if no file is left. */
+  long earliestNs() {
+    return files.stream().mapToLong(KeptLane::completeFromNs).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** A lane that was added to the cluster holds nothing from before that. */
+  private static long completeFromNs(KeptFile file) {
+    return file.firstOffset() == 0 ? 0 : usableFromNs(file);
+  }
+
+  /** Goes to the last file that starts before a time. Returns false if that cannot be read. */
+  boolean seek(long timeNs) {
+    KeptFile file = takeLast(each -> completeFromNs(each) <= timeNs);
+    if (file == null || !open(file, file.firstOffset())) {
+      return false;
+    }
+    // Another lane may yet fail to seek, and then this one does so again.
+    files.add(file);
+    files.sort(Comparator.comparingLong(KeptFile::firstOffset));
+    return true;
+  }
+
+  /** Shows the next entry, and returns its size, or 0 if no file has it. */
+  int read(List<LaneRecords> visitors) {
+    byte[] entry;
+    while ((entry = reader == null ? null : reader.next()) == null) {
+      reader = null;
+      KeptFile file = takeLast(each -> each.firstOffset() <= nextOffset);
+      if (file == null) {
+        return 0;
+      }
+      forgetBefore(file);
+      open(file, nextOffset);
+    }
+    replay.apply(nextOffset++, entry);
+    for (LaneRecords visitor : visitors) {
+ replay.read(entry, visitor);
+}
+    return entry.length;
+  }
+
+  /** A node's files overlap only after a restart, so all but a few earlier ones end before this. */
+  private void forgetBefore(KeptFile file) {
+    List<KeptFile> earlier =
+        files.reversed().stream()
+            .filter(each -> each.node() == file.node() && each.firstOffset() <= file.firstOffset())
+            .skip(2)
+            .toList();
+    files.removeAll(new HashSet<>(earlier));
+  }
+
+  LaneReplay state() {
+    return replay;
+  }
+
+  private @Nullable KeptFile takeLast(Predicate<KeptFile> suits) {
+    for (int i = files.size() - 1; i >= 0; i--) {
+      if (suits.test(files.get(i))) {
+        return files.remove(i);
+      }
+    }
+    return null;
+  }
+
+  /** Goes to an offset in a file. If the file ends before that, nothing changes. */
+  private boolean open(KeptFile file, long offset) {
+    KeptReader records = new KeptReader(pages, file);
+    byte[] head = records.next();
+    if (head == null) {
+      return false;
+    }
+    LaneReplay state = new LaneReplay(head);
+    for (long passed = file.firstOffset(); passed < offset; passed++) {
+      byte[] entry = records.next();
+      if (entry == null) {
+        return false;
+      }
+      state.apply(passed, entry);
+    }
+    replay = state;
+    reader = records;
+    nextOffset = offset;
+    return true;
+  }
+}

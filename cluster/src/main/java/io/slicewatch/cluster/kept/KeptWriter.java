@@ -1,0 +1,111 @@
+package io.slicewatch.cluster.kept;
+
+/**
+ * Copies the entries that one node applies of one lane into {@link KeptFile}s. The lane never waits
+ * for it: while the disk is slow or nearly full, entries are left out.
+ */
+public final class KeptWriter {
+  private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int FLUSH_BYTES = 1 << 20;
+  private static final long LEAST_UNWRITTEN_BYTES = 8 << 20;
+  private static final int TAGS = 1_000_000_000;
+
+  private final Context context;
+  private final NodeServices services;
+  private final int lane;
+  private final Supplier<EventRetention> retention;
+  private final List<byte[]> pieces = new ArrayList<>();
+  private @Nullable KeptFile file;
+  private long nextOffset;
+  private long flushedBytes;
+  private long fileBytes;
+  private long unwrittenBytes;
+  private boolean isPaused;
+
+  public KeptWriter(Context context, NodeServices services, int lane, Supplier<EventRetention> retention) {
+    this.context = context;
+    this.services = services;
+    this.lane = lane;
+    this.retention = retention;
+  }
+
+  /**
+   * Takes a committed entry. A failover applies some again, and those are passed over.
+   *
+   * @param startNs see {@link KeptFile#startNs}
+   * @param head gives the lane's state before the entry
+   */
+  public void add(long offset, byte[] entry, long startNs, Supplier<byte[]> head) {
+    if (offset < nextOffset) {
+      return;
+    }
+    EventRetention wanted = retention.get();
+    if (!wanted.isOn() || startNs == 0 || !canWrite(wanted)) {
+      endFile();
+      return;
+    }
+    if (file == null || offset != nextOffset || fileBytes >= wanted.fileBytes()
+        || startNs - file.startNs() >= wanted.fileNs()) {
+      endFile();
+      file = new KeptFile(context.self().node(), lane, offset, startNs, context.random().nextInt(TAGS));
+      append(offset, head.get());
+    }
+    append(offset, entry);
+    nextOffset = offset + 1;
+    if (fileBytes - flushedBytes >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  /** Each new start costs a head, so trouble makes one long pause and not many short ones. */
+  private boolean canWrite(EventRetention wanted) {
+    long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
+    boolean isBehind = unwrittenBytes > Math.max(LEAST_UNWRITTEN_BYTES, services.memoryBytes() / 256);
+    if (!isPaused && (isBehind || wanted.allowedBytes(roomBytes) == 0)) {
+      isPaused = true;
+      context.schedule(PAUSE_NS, () -> isPaused = false);
+    }
+    return !isPaused;
+  }
+
+  private void append(long offset, byte[] bytes) {
+    if (pieces.isEmpty()) {
+      context.schedule(FLUSH_NS, this::flush);
+    }
+    byte[] header = KeptFile.FORMAT.header(offset, offset, bytes);
+    pieces.add(header);
+    pieces.add(bytes);
+    fileBytes += header.length + bytes.length;
+  }
+
+  /** Hands the disk what has been gathered. No file stays open, so nothing needs closing. */
+  private void flush() {
+    if (file == null || pieces.isEmpty()) {
+      return;
+    }
+    DiskFile open = context.disk().open(file.path());
+    if (open.size() == flushedBytes) {
+      long bytes = fileBytes - flushedBytes;
+      for (byte[] piece : pieces) {
+        open.write(flushedBytes, piece, 0, piece.length);
+        flushedBytes += piece.length;
+      }
+      unwrittenBytes += bytes;
+      open.sync(() -> unwrittenBytes -= bytes);
+    } else {
+      // The keeper has deleted it to make room, and opening has made an empty one.
+      context.disk().delete(file.path());
+      file = null;
+    }
+    open.close();
+    pieces.clear();
+  }
+
+  private void endFile() {
+    flush();
+    file = null;
+    fileBytes = 0;
+    flushedBytes = 0;
+  }
+}

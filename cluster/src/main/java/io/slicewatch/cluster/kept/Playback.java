@@ -1,0 +1,168 @@
+package io.slicewatch.cluster.kept;
+
+/**
+ * Plays kept events in the trace's order, through the routing and the inbox that shards have.
+ *
+ * <p>Where no node has some of a lane's entries, all rules stop, and start again after that hole as
+ * new rules do. So one mechanism, the gap for a new rule's past, covers both the start and a hole.
+ */
+public final class Playback {
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final long INBOX_BYTES = 128L << 20;
+
+  /** Fetches the bytes of an {@link EventKeeper.Page}, and none if the file's node is lost. */
+  public interface Pages {
+    byte[] read(KeptFile file, long position);
+  }
+
+  /** Takes the events that some rules use. */
+  public interface Audience {
+    RuleSet rules();
+
+    default PositionRange range(Program program) {
+      return PositionRange.ALL;
+    }
+
+    /** Begins a stretch, for a program whose rules take effect at its start. */
+    TraceSink begin(Program program, Sources sources);
+
+    default void end() {}
+  }
+
+  /**
+   * A time for which every lane's events were played, both ends included.
+   *
+   * @param allRulesUntilNs earlier than {@code untilNs} if some rule still waited for a source
+   */
+  public record Stretch(long fromNs, long untilNs, long allRulesUntilNs) {}
+
+  private final KeptCatalog catalog;
+  private final List<KeptLane> lanes;
+  private final Spill spill;
+  private final AtomicLong events = new AtomicLong();
+  private volatile long firstNs;
+  private volatile long reachedNs;
+
+  public Playback(KeptCatalog catalog, Pages pages, Spill spill) {
+    this.catalog = catalog;
+    this.spill = spill;
+    this.lanes = catalog.lanes().stream().map(id -> new KeptLane(pages, catalog.filesOf(id))).toList();
+  }
+
+  /**
+   * Plays all that is kept between two times. Call it once.
+   *
+   * @param isFresh whether nothing that matters happened before the first stretch
+   */
+  public List<Stretch> play(long sinceNs, long untilNs, boolean isFresh, List<? extends Audience> audiences) {
+    List<Stretch> played = new ArrayList<>();
+    long fromNs = Math.max(sinceNs, catalog.files().stream().mapToLong(KeptLane::usableFromNs).min().orElse(Long.MAX_VALUE));
+    while (true) {
+      long startNs = lanes.stream().mapToLong(KeptLane::earliestNs).reduce(fromNs, Math::max);
+      if (startNs > untilNs) {
+        return played;
+      }
+      if (lanes.stream().allMatch(lane -> lane.seek(startNs))) {
+        boolean isFirst = firstNs == 0;
+        firstNs = isFirst ? startNs : firstNs;
+        List<Input> inputs = audiences.stream().map(each -> new Input(each, startNs, isFresh && isFirst)).toList();
+        Stretch stretch = playStretch(inputs, startNs, untilNs);
+        audiences.forEach(Audience::end);
+        if (stretch.untilNs >= startNs) {
+          played.add(stretch);
+        }
+        fromNs = Math.max(startNs, stretch.untilNs) + 1;
+      }
+    }
+  }
+
+  /** How many events the first audience's rules have been sent. For any thread. */
+  public long events() {
+    return events.get();
+  }
+
+  /** How far it is on the way to a time, from 0 to 100. For any thread. */
+  public int percentOfWayTo(long untilNs) {
+    return Math.clamp((long) (100.0 * (double) (reachedNs - firstNs) / (double) Math.max(1, untilNs - firstNs)), 0, 100);
+  }
+
+  private Stretch playStretch(List<Input> inputs, long fromNs, long untilNs) {
+    // A lane places late drops by the frontiers of the rules in force, which may not be these. So
+    // no rule passes the slowest type while there is more to read.
+    boolean hasMore = true;
+    while (hasMore && leastCutNs(inputs) < untilNs && frontier().commonNs() <= catalog.nowNs()) {
+      hasMore = readSlowestLane(inputs);
+      long leastNs = frontier().leastNs();
+      inputs.forEach(input -> input.advance(untilNs, _ -> leastNs));
+      reachedNs = leastNs;
+    }
+    LaneFrontier last = frontier();
+    for (Input input : inputs) {
+      input.advance(untilNs, rule -> last.ofAll(input.program.rule(rule).eventNames()));
+      input.inbox.clear();
+    }
+    return new Stretch(fromNs, Math.min(untilNs, last.commonNs()), leastCutNs(inputs));
+  }
+
+  private static long leastCutNs(List<Input> inputs) {
+    return inputs.stream()
+        .flatMapToLong(input -> IntStream.range(0, input.program.rules().size()).mapToLong(input.sink::cutNs))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private LaneFrontier frontier() {
+    return lanes.stream().map(lane -> lane.state().frontier()).reduce(LaneFrontier::and).orElseThrow();
+  }
+
+  /** Returns false if that lane's next entry is not kept. */
+  private boolean readSlowestLane(List<Input> inputs) {
+    KeptLane lane = Collections.min(lanes, Comparator.comparingLong(each -> each.state().frontier().commonNs()));
+    int index = lanes.indexOf(lane);
+    List<LaneRecords> routers = inputs.stream().map(input -> input.routers.get(index).records()).toList();
+    int entryBytes;
+    int bytes = 0;
+    do {
+      entryBytes = lane.read(routers);
+      bytes += entryBytes;
+    } while (entryBytes > 0 && bytes < BATCH_BYTES);
+    for (Input input : inputs) {
+      byte[] batch = input.routers.get(index).take();
+      int count = batch == null ? 0 : input.inbox.add(index, 0, batch);
+      events.addAndGet(input.equals(inputs.getFirst()) ? count : 0);
+    }
+    return entryBytes > 0;
+  }
+
+  /** One audience's way from the lanes to its sink, for one stretch. */
+  private final class Input {
+    final Program program;
+    final List<RangeRouter> routers;
+    final Inbox inbox;
+    final TraceSink sink;
+
+    Input(Audience audience, long fromNs, boolean isFresh) {
+      Sources sources = new Sources();
+      program = Program.of(AppliedRules.startingAt(audience.rules(), fromNs, !isFresh), 0);
+      PositionRange range = audience.range(program);
+      routers = lanes.stream().map(_ -> new RangeRouter(program, range)).toList();
+      inbox = new Inbox(program, sources, spill);
+      sink = audience.begin(program, sources);
+      BitSet rules = new BitSet();
+      rules.set(0, program.rules().size());
+      for (KeptLane lane : lanes) {
+        lane.state().openGaps().forEach(gap -> sink.apply(new GapNotice.Opened(0, gap), rules));
+      }
+    }
+
+    void advance(long untilNs, IntToLongFunction frontierNs) {
+      for (boolean more = true; more; ) {
+        more = inbox.advance(sink, rule -> Math.min(untilNs, frontierNs.applyAsLong(rule)), frontierNs);
+        inbox.release(sink::cutNs, INBOX_BYTES);
+      }
+      if (inbox.isDamaged()) {
+        throw new IllegalStateException("the temporary file of waiting events is damaged");
+      }
+    }
+  }
+}

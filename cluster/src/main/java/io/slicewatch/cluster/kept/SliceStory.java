@@ -1,0 +1,127 @@
+package io.slicewatch.cluster.kept;
+
+/**
+ * Picks one slice's events out of a {@link Playback}: those of a rule that have one of some keys,
+ * and differ in none of them. It also picks the gaps in the rule's event types.
+ */
+public final class SliceStory implements Playback.Audience {
+  /** Hears the story in the trace's order. */
+  public interface Listener {
+    /** An event that was not accepted has only its keys. */
+    void event(Evidence.Event event, boolean isAccepted);
+
+    /** A gap that ends later is told twice, first as {@link Verdict.Gap#OPEN}. */
+    void gap(long atNs, Gap gap, long untilNs);
+  }
+
+  private final RuleSet rule;
+  private final Map<String, String> keys;
+  private final Listener listener;
+
+  /** {@code rule} holds one rule, and {@code keys} are some of its parameters. */
+  public SliceStory(RuleSet rule, Map<String, String> keys, Listener listener) {
+    this.rule = rule;
+    this.keys = keys;
+    this.listener = listener;
+  }
+
+  @Override
+  public RuleSet rules() {
+    return rule;
+  }
+
+  @Override
+  public PositionRange range(Program program) {
+    RuleVersion version = program.rule(0);
+    return version.hasLookups() ? PositionRange.ALL : Binding.of(version, keys).range(program, version).widenedToParent();
+  }
+
+  @Override
+  public TraceSink begin(Program program, Sources sources) {
+    return new Picker(program, sources);
+  }
+
+  private final class Picker implements TraceSink {
+    private final Program program;
+    private final Sources sources;
+    private final long fromNs;
+    private final Map<Long, Gap> openGaps = new HashMap<>();
+    private final List<GapNotice.Opened> untold = new ArrayList<>();
+    private final int[] offsets = new int[Protocol.MAX_FIELDS];
+    private long cutNs = Engine.BEGINNING;
+
+    Picker(Program program, Sources sources) {
+      this.program = program;
+      this.sources = sources;
+      this.fromNs = program.rule(0).fromNs();
+    }
+
+    @Override
+    public long cutNs(int index) {
+      return cutNs;
+    }
+
+    @Override
+    public void advance(BitSet rules, long timeNs) {
+      cutNs = Math.max(cutNs, timeNs);
+      tellOpenGaps(timeNs);
+    }
+
+    @Override
+    public void apply(EventBlock block, BitSet rules) {
+      for (int event = 0; event < block.size(); event++) {
+        EventType type = program.type(block.type(event));
+        if (block.timeNs(event) >= fromNs && isInSlice(type, block, event)) {
+          listener.event(Verdicts.describe(type, sources, block, event), block.flags(event) == 0);
+        }
+      }
+    }
+
+    @Override
+    public void apply(GapNotice notice, BitSet rules) {
+      tellOpenGaps(notice.atNs());
+      switch (notice) {
+        case GapNotice.Opened opened when concernsRule(opened.gap()) -> {
+          openGaps.put(opened.gapId(), opened.gap());
+          untold.add(opened);
+        }
+        case GapNotice.Stretch stretch when concernsRule(stretch.gap()) && Math.max(stretch.atNs(), stretch.untilNs()) >= fromNs ->
+            listener.gap(stretch.atNs(), stretch.gap(), stretch.untilNs());
+        case GapNotice.Ended ended -> {
+          Gap gap = openGaps.remove(ended.gapId());
+          if (gap != null && !untold.removeIf(opened -> opened.gapId() == ended.gapId())) {
+            listener.gap(ended.atNs(), gap, ended.untilNs());
+          }
+        }
+        default -> {}
+      }
+    }
+
+    /** Those that end before the story starts are never told. */
+    private void tellOpenGaps(long nowNs) {
+      if (nowNs >= fromNs) {
+        untold.forEach(opened -> listener.gap(Math.max(fromNs, opened.atNs()), opened.gap(), Verdict.Gap.OPEN));
+        untold.clear();
+      }
+    }
+
+    private boolean concernsRule(Gap gap) {
+      return !Collections.disjoint(gap.seenBy(program.rule(0), fromNs).types(), program.rule(0).eventNames());
+    }
+
+    private boolean isInSlice(EventType type, EventBlock block, int event) {
+      type.locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
+      boolean sharesKey = keys.isEmpty();
+      for (Map.Entry<String, String> key : keys.entrySet()) {
+        int field = type.schema().indexOf(key.getKey());
+        if (field >= 0 && type.fieldTypes()[field] == FieldType.KEY) {
+          if (!Keys.unpack(block.bytes(event), offsets[field]).equals(key.getValue())) {
+            return false;
+          }
+          sharesKey = true;
+        }
+      }
+      return sharesKey;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.slicewatch.cluster.lane;
+
+/** A lane's state for a reader outside the lane, which follows its entries from a head on. */
+public final class LaneReplay implements LaneEntries {
+  private final LaneState state;
+
+  /** Makes that of an empty lane. */
+  public LaneReplay() {
+    state = new LaneState(0);
+  }
+
+  public LaneReplay(byte[] head) {
+    state = LaneState.fromHead(head);
+  }
+
+  /** Takes the next entry, which can then be {@linkplain #read read}. */
+  public void apply(long offset, byte[] entry) {
+    state.apply(offset, entry);
+  }
+
+  @Override
+  public void read(byte[] entry, LaneRecords visitor) {
+    new CommittedEntries(state).read(entry, visitor);
+  }
+
+  public LaneFrontier frontier() {
+    return state.frontier();
+  }
+
+  public List<Gap> openGaps() {
+    return SourceGaps.openGaps(
+        state.sources().stream()
+            .filter(Source::hasOpenGap)
+            .collect(Collectors.groupingBy(source -> source.gapId, Collectors.toSet())));
+  }
+}

@@ -1,0 +1,94 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.server.http.Route;
+import io.slicewatch.cluster.control.Reply;
+
+/**
+ * Serves kept events as they lie on disk, so that a backtest costs the nodes only reading. They
+ * hold every field, so they are for tokens that could also get those by applying a rule.
+ */
+final class KeptEventRoutes {
+  private static final Duration LIST_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(4);
+  private static final int READ_ATTEMPTS = 3;
+
+  private final ClusterAccess cluster;
+
+  KeptEventRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/kept-events", Role.TEAM, 0, _ -> list()),
+        Route.team("/v1/kept-events/read", this::read).reservingItself());
+  }
+
+  private Answer list() {
+    if (!EventRetention.of(cluster.map().settings()).isOn()) {
+      throw HttpFailure.badRequest(
+          "the cluster keeps no events. An operator turns that on with 'slicewatch retention --keep-events 48h'");
+    }
+    return cluster.withNodes(Answer.ok("application/cbor", Codec.encode(catalog())));
+  }
+
+  KeptCatalog catalog() {
+    NodeServices services = Objects.requireNonNull(cluster.viewWithRules().services());
+    ClusterMap map = cluster.mapWithLogs();
+    long nowNs = services.clock().nowNs();
+    Map<Integer, CompletableFuture<Message>> replies = new TreeMap<>();
+    for (Member member : map.members()) {
+      replies.put(member.id(), cluster.ask(EventKeeper.address(member.id()), new EventKeeper.Query(), LIST_PATIENCE));
+    }
+    List<KeptFile> files = new ArrayList<>();
+    List<Integer> silent = new ArrayList<>();
+    long bytes = 0;
+    for (Map.Entry<Integer, CompletableFuture<Message>> reply : replies.entrySet()) {
+      if (ClusterAccess.await(reply.getValue()) instanceof EventKeeper.Holdings held) {
+        files.addAll(held.files());
+        bytes += held.bytes();
+      } else {
+        silent.add(reply.getKey());
+      }
+    }
+    List<Integer> lanes = map.lanes().stream().map(LogChain::id).toList();
+    Program program = services.programs().of(map, map.inForce().number());
+    return new KeptCatalog(nowNs, lanes, files, bytes, silent, declaredSinceNs(program));
+  }
+
+  private static Map<String, Long> declaredSinceNs(Program program) {
+    Map<String, EventDeclaration> declared = new HashMap<>();
+    Map<String, Long> sinceNs = new TreeMap<>();
+    for (AppliedRules change : program.history()) {
+      if (change.removed() == null) {
+        declared.keySet().retainAll(change.rules().declarations().keySet());
+      }
+      for (EventDeclaration event : change.rules().declarations().values()) {
+        EventDeclaration before = declared.put(event.name(), event);
+        if (before == null || !event.canReadWhatWasStoredFor(before)) {
+          sinceNs.put(event.name(), change.fromNs());
+        }
+      }
+    }
+    return sinceNs;
+  }
+
+  private Answer read(Call call) {
+    EventKeeper.Read read = call.json(EventKeeper.Read.class);
+    int node = Call.required(read.file(), "file").node();
+    if (read.position() < 0 || read.position() > Integer.MAX_VALUE) {
+      throw HttpFailure.badRequest("\"position\" is outside the file");
+    }
+    call.reserve(2L * EventKeeper.PAGE_BYTES);
+    for (int attempt = 0; attempt < READ_ATTEMPTS; attempt++) {
+      Member holder = cluster.map().member(node);
+      if (holder == null || (attempt > 0 && !holder.available())) {
+        break;
+      }
+      if (ClusterAccess.await(cluster.ask(EventKeeper.address(node), read, READ_PATIENCE)) instanceof EventKeeper.Page page) {
+        return Answer.ok("application/octet-stream", page.bytes());
+      }
+    }
+    throw new HttpFailure(504, "node " + node + " is not answering");
+  }
+}
