@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.feed.FeedZones;
+import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -23,6 +25,7 @@ public final class Lane implements LogOwner {
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable Primary primary;
+  private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
 
   public Lane(
@@ -45,12 +48,19 @@ public final class Lane implements LogOwner {
     committed.apply(offset, entry);
     if (primary != null) {
       primary.committed(offset, entry);
+    } else if (backupFeed != null) {
+      backupFeed.committed(offset, entry);
     }
   }
 
   @Override
   public byte[] head() {
     return committed.toHead();
+  }
+
+  @Override
+  public void follow(CommittedLog log) {
+    backupFeed = new BackupFeed(context, services, lane, log, committed);
   }
 
   @Override
@@ -77,6 +87,11 @@ public final class Lane implements LogOwner {
   }
 
   @Override
+  public boolean hasReadersAtBackup() {
+    return FeedZones.backupFeeds(map, map.log(lane));
+  }
+
+  @Override
   public boolean hasClients() {
     return primary != null && !primary.standbys().isEmpty();
   }
@@ -99,6 +114,8 @@ public final class Lane implements LogOwner {
       primary.receive(from, message);
     } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
       resumption.receive(subscribe, map);
+    } else if (backupFeed != null) {
+      backupFeed.receive(from, message, map);
     }
     if (message instanceof MapUpdate update) {
       map = update.map();
@@ -108,6 +125,10 @@ public final class Lane implements LogOwner {
 
   @Override
   public void resign() {
+    if (backupFeed != null) {
+      backupFeed.close();
+      backupFeed = null;
+    }
     if (resumption != null) {
       resumption.close();
       resumption = null;
