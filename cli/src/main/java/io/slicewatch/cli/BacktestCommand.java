@@ -1,5 +1,30 @@
 package io.slicewatch.cli;
 
+import java.util.ArrayList;
+import io.slicewatch.cluster.kept.Backtest;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.slicewatch.rules.EventDeclaration;
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import io.slicewatch.cluster.kept.KeptCatalog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import java.util.TreeMap;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.Warnings;
 /** Tries rules on the events that a cluster has kept. */
 @Command(name = "backtest", sortOptions = false,
     description = {

@@ -54,6 +54,10 @@ final class CheckCommand implements Callable<Integer> {
       description = "JSON lines, a JSON array, CSV or TSV, perhaps gzipped. - is standard input.")
   String events = "";
 
+  @Option(names = "--since", paramLabel = "TIME",
+      description = "The file is complete only from here, as an export is. All before is a gap.")
+  @Nullable String since;
+
   @Option(
       names = "--until",
       paramLabel = "TIME",
@@ -96,8 +100,12 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RuleSet rules = RuleFiles.compile(ruleFiles);
-    OptionalLong untilNs = untilNs();
-    TraceCheck check = new TraceCheck(rules, reading.options(), untilNs, reading.resources());
+    OptionalLong untilNs = time("--until", until);
+    OptionalLong sinceNs = time("--since", since);
+    if (sinceNs.orElse(Long.MIN_VALUE) > untilNs.orElse(Long.MAX_VALUE)) {
+      throw CommandFailure.badInput("--since is later than --until");
+    }
+    TraceCheck check = new TraceCheck(rules, reading.options(), sinceNs, untilNs, reading.resources());
     SortedOutput output = new SortedOutput(json);
     Timer progress = new Timer("progress", true);
     TraceCheck.Result result;
@@ -122,13 +130,13 @@ final class CheckCommand implements Callable<Integer> {
     return result.violations() > 0 ? 1 : 0;
   }
 
-  private OptionalLong untilNs() {
+  private OptionalLong time(String option, @Nullable String text) {
     try {
-      return until == null
+      return text == null
           ? OptionalLong.empty()
-          : OptionalLong.of(new Times(reading.options()).parse(until));
+          : OptionalLong.of(new Times(reading.options()).parse(text));
     } catch (DateTimeException e) {
-      throw CommandFailure.badInput("--until is '" + until + "', " + e.getMessage());
+      throw CommandFailure.badInput(option + " is '" + text + "', " + e.getMessage());
     }
   }
 
@@ -180,6 +188,9 @@ final class CheckCommand implements Callable<Integer> {
     }
     TraceFileOptions.printNotes(result.trace());
     result.lookAlikes().forEach(TraceFileOptions::note);
+    if (result.eventsBeforeStart() > 0) {
+      note("did not check " + count(result.eventsBeforeStart(), "event") + " earlier than --since");
+    }
     if (result.eventsAfterEnd() > 0) {
       note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
     }

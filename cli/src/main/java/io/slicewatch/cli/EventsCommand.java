@@ -1,5 +1,31 @@
 package io.slicewatch.cli;
 
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.util.Comparator;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.gaps.Gap;
+import java.time.Instant;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.cluster.kept.SliceStory;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictJson;
 /** Prints one slice's story from the events that a cluster has kept. */
 @Command(name = "events", sortOptions = false,
     description = "Print one slice's kept events, gaps and stored verdicts, in order.")

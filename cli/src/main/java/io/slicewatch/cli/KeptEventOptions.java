@@ -1,5 +1,19 @@
 package io.slicewatch.cli;
 
+import picocli.CommandLine.Option;
+import io.slicewatch.cluster.runtime.Codec;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import io.slicewatch.traces.FileSpill;
+import java.time.Instant;
+import io.slicewatch.cluster.kept.KeptCatalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.slicewatch.cluster.kept.Playback;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import io.slicewatch.engine.VerdictJson;
 /** The options of the commands that read a cluster's kept events, and the reading itself. */
 final class KeptEventOptions {
   private static final long PROGRESS_EVERY_S = 2;

@@ -1,5 +1,17 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.http.Answer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import io.slicewatch.cluster.kept.EventKeeper;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.slicewatch.cluster.kept.KeptFile;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import io.slicewatch.cluster.kept.Playback;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 /** Fetches kept events from a cluster at a limited rate, one page ahead in each lane. */
 final class KeptPages implements Playback.Pages {
   static final int TIMEOUT_MS = 15_000;

@@ -52,6 +52,7 @@ public final class Main {
           AlertsCommand.class,
           StatusCommand.class,
           InspectCommand.class,
+          EventsCommand.class,
           SourcesCommand.class,
           GapsCommand.class,
           DestinationsCommand.class,

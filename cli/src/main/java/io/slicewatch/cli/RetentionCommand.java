@@ -13,11 +13,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Shows and changes how many verdicts a running cluster keeps. */
+/** Shows and changes how many verdicts and events a running cluster keeps. */
 @Command(
     name = "retention",
     description = {
-      "Show or change how long verdicts are kept, and how much room they get.",
+      "Show or change how long verdicts and events are kept, and how much room they get.",
       "They never take more of a disk than they leave free."
     })
 final class RetentionCommand implements Callable<Integer> {
@@ -39,6 +39,17 @@ final class RetentionCommand implements Callable<Integer> {
       description = "Drop the oldest beyond this size, such as 500m or 20g. 'none' undoes that.")
   @Nullable String size;
 
+  // Kept events are what backtests run on. It is off because it doubles what lanes write, and leaves
+  // every field on disk for longer. Turn it on where rules are still written. See
+  // journal/backtests.md.
+  @Option(names = "--keep-events", paramLabel = "TIME",
+      description = "Keep accepted events this long, for 'rules backtest' and 'events'. 'none' deletes them.")
+  @Nullable String eventsAge;
+
+  @Option(names = "--max-events-size", paramLabel = "SIZE",
+      description = "Drop a node's oldest events beyond this size. It is 10g at first.")
+  @Nullable String eventsSize;
+
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
@@ -51,9 +62,18 @@ final class RetentionCommand implements Callable<Integer> {
     if (size != null) {
       change.put("max_bytes", size.equals("none") ? 0 : parse(size));
     }
+    if (eventsAge != null) {
+      change.put("events_age_ms", eventsAge.equals("none") ? 0 : parseAgeMs(eventsAge));
+    }
+    if (eventsSize != null) {
+      if (Units.bytesIn(eventsSize) == 0) {
+        throw CommandFailure.badInput("--max-events-size takes a size such as 500m or 20g");
+      }
+      change.put("events_max_bytes", Units.bytesIn(eventsSize));
+    }
     if (change.isEmpty()) {
       JsonNode report = cluster.client().call("GET", "/v1/retention", null);
-      Terminal.println(json ? report.toString() : describe(report));
+      Terminal.println(json ? report.toString() : describe(report) + "\n" + describeEvents(report));
     } else {
       cluster.client().order("/v1/retention", change);
     }
@@ -66,6 +86,22 @@ final class RetentionCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--max-size takes a size such as 500m or 20g, or 'none'");
     }
     return bytes;
+  }
+
+  private static long parseAgeMs(String text) {
+    Duration age = text.matches("[0-9]+") ? null : Units.durationIn(text);
+    if (age == null) {
+      throw CommandFailure.badInput("--keep-events takes a time such as 48h, or 'none'");
+    }
+    return age.toMillis();
+  }
+
+  private static String describeEvents(JsonNode report) {
+    Duration age = Duration.ofMillis(report.path("events_age_ms").asLong(0));
+    return age.isZero()
+        ? "Events are not kept."
+        : "Events are kept for %s, up to %s on each node. Stored now, on all nodes: %s."
+            .formatted(Units.textOf(age), bytes(report.path("events_max_bytes")), bytes(report.path("events_bytes")));
   }
 
   private static String describe(JsonNode report) {

@@ -30,8 +30,12 @@ final class RuleFiles {
 
   /** Compiles files of which only the events may be wanted. */
   static RuleSet declarations(List<Path> paths) throws IOException {
+    return compileTexts(read(paths));
+  }
+
+  static RuleSet compileTexts(List<RuleFile> files) {
     try {
-      return RuleSet.compile(read(paths));
+      return RuleSet.compile(files);
     } catch (RuleException e) {
       throw notCompiling(e);
     }

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       SuspensionCommands.Suspend.class,
       SuspensionCommands.Resume.class,
       TestCommand.class,
+      BacktestCommand.class,
       ExplainCommand.class,
       ExportCommand.class
     })

@@ -37,7 +37,15 @@ final class SortedOutput {
   }
 
   void add(Verdict verdict) {
-    String text = json ? verdict.toJson() + "\n" : VerdictText.render(verdict.toJson());
+    hold(verdict, json ? verdict.toJson() + "\n" : VerdictText.render(verdict.toJson()));
+  }
+
+  /** Adds a verdict with a word in front, which in JSON is the member {@code change}. */
+  void addChange(Verdict verdict, String word) {
+    hold(verdict, json ? "{\"change\":\"" + word + "\"," + verdict.toJson().substring(1) + "\n" : word + " " + VerdictText.render(verdict.toJson()));
+  }
+
+  private void hold(Verdict verdict, String text) {
     Entry entry = new Entry(verdict.timeNs(), verdict.id(), text.getBytes(UTF_8));
     synchronized (this) {
       held.add(entry);

@@ -1,5 +1,12 @@
 package io.slicewatch.cli;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.slicewatch.engine.Verdict;
 /**
  * The violations that only one of two runs gives. Two are the same if their rule, binding and time
  * are. The runs move in step, so only the differences and a few others are held.

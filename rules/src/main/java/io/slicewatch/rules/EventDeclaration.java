@@ -110,6 +110,25 @@ public record EventDeclaration(
     return newKeys.contains(schema.fields().get(field).name());
   }
 
+  /** Whether this gives the event, or a field that both have, another name in JSON. */
+  public boolean respells(EventDeclaration before) {
+    return !before.spelling.equals(spelling)
+        || schema.fields().stream().anyMatch(field -> {
+              int was = before.schema.indexOf(field.name());
+              return was >= 0 && !before.spelling(was).equals(spelling(schema.indexOf(field.name())));
+            });
+  }
+
+  /**
+   * Whether JSON that was read for another declaration lacks nothing that this one would miss
+   * unawares. A missing field is noticed, unless it is optional.
+   */
+  public boolean canReadWhatWasStoredFor(EventDeclaration stored) {
+    return !respells(stored)
+        && (stored.condition == null || (condition != null && RuleText.expr(condition).equals(RuleText.expr(stored.condition))))
+        && schema.fields().stream().noneMatch(field -> field.isPresence() && stored.schema.indexOf(field.declaredName()) < 0);
+  }
+
   /** The same event without the fields of these names. */
   public EventDeclaration without(Set<String> names) {
     List<EventSchema.Field> fields =

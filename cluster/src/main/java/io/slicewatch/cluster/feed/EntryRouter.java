@@ -50,8 +50,8 @@ final class EntryRouter implements LaneRecords {
       Mismatches undeclaredEvents,
       Mismatches undeclaredFields,
       Mismatches malformedEvents,
-      RouteSampler sampler) {
-    Shared(RouteSampler sampler) {
+      @Nullable RouteSampler sampler) {
+    Shared(@Nullable RouteSampler sampler) {
       this(new SourceNames(), new Mismatches(), new Mismatches(), new Mismatches(), sampler);
     }
   }
@@ -233,7 +233,7 @@ final class EntryRouter implements LaneRecords {
 
   private void sample(
       EventType type, int flags, long timeNs, int source, long sequence, byte[] bytes, int offset) {
-    if (counting && shared.sampler.wantsNext()) {
+    if (counting && shared.sampler != null && shared.sampler.wantsNext()) {
       // Readers lie anywhere in their key's range, so any well-mixed hash stands for theirs.
       long hash = Positions.eventHash(source, sequence);
       shared.sampler.add(Step.of(program, type, timeNs, hash, bytes, offset, flags != 0));

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -59,6 +60,7 @@ public final class Feed {
   private final LongSupplier reliefNs;
   private final RecentEntries recent;
   private final Subscribers subscribers = new Subscribers();
+  private final RouteSampler sampler;
   private final EntryRouter.Shared shared;
   private final Map<Integer, EntryRouter> routersByChange = new TreeMap<>();
   private final Context.Timer upkeep;
@@ -89,7 +91,8 @@ public final class Feed {
     this.lane = lane;
     this.log = log;
     this.entries = entries;
-    this.shared = new EntryRouter.Shared(new RouteSampler(context, lane));
+    this.sampler = new RouteSampler(context, lane);
+    this.shared = new EntryRouter.Shared(sampler);
     this.liveOffset = log.committedEnd();
     this.countedOffset = liveOffset;
     this.recent =
@@ -165,7 +168,7 @@ public final class Feed {
     tick = null;
     serveLive();
     if (map.log(lane).primary().equals(context.self())) {
-      shared.sampler().report(map.lanes().size());
+      sampler.report(map.lanes().size());
     }
   }
 

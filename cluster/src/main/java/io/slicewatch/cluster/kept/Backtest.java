@@ -1,13 +1,30 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.gaps.LateNews;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.RuleSet;
+import java.util.Set;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Withdrawer;
 /** Runs rules on a {@link Playback}, in an engine of its own whose verdicts go to no log. */
 public final class Backtest implements Playback.Audience {
-  /** A newcomer's late event can withdraw any of this many latest violations. */
+  /** A newcomer's late event can withdraw any of this many latest failures. */
   private static final int MOST_REMEMBERED = 200_000;
 
   private final RuleSet rules;
   private final VerdictSink sink;
-  private final Deque<byte[]> violations = new ArrayDeque<>();
+  private final Deque<byte[]> failures = new ArrayDeque<>();
   private final Set<LateNews> lateNews = new LinkedHashSet<>();
   private @Nullable Engine engine;
 
@@ -34,19 +51,19 @@ public final class Backtest implements Playback.Audience {
   public void end() {
     try (Engine ended = Objects.requireNonNull(engine)) {
       withdraw(ended.program());
-      violations.clear();
+      failures.clear();
     }
   }
 
   private void report(Program program, Verdict verdict) {
     sink.accept(verdict);
-    if (verdict.isViolation()) {
-      violations.add(verdict.toBytes());
+    if (verdict.isViolation() || verdict.suspect()) {
+      failures.add(verdict.toBytes());
     }
-    if (violations.size() >= 2 * MOST_REMEMBERED) {
+    if (failures.size() >= 2 * MOST_REMEMBERED) {
       withdraw(program);
-      while (violations.size() > MOST_REMEMBERED) {
-        violations.remove();
+      while (failures.size() > MOST_REMEMBERED) {
+        failures.remove();
       }
     }
   }
@@ -54,7 +71,7 @@ public final class Backtest implements Playback.Audience {
   private void withdraw(Program program) {
     if (!lateNews.isEmpty()) {
       Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews));
-      violations.removeIf(bytes -> {
+      failures.removeIf(bytes -> {
         List<Verdict> instead = withdrawer.review(Verdict.fromBytes(bytes));
         instead.forEach(sink::accept);
         return !instead.isEmpty();

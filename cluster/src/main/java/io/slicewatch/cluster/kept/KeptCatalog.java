@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.List;
+import java.util.Map;
 /**
  * What a cluster has kept, at one moment.
  *

@@ -1,5 +1,10 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.runtime.Disk;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import io.slicewatch.cluster.log.RecordFormat;
 /**
  * One node's file of a lane's consecutive entries. Its first record is the lane's head before them,
  * so it can be read with no other file. Records are in the log's {@link RecordFormat}.

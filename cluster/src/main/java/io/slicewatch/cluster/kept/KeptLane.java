@@ -1,9 +1,18 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.cluster.lane.LaneReplay;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.slicewatch.wire.Protocol;
 /** Reads a lane's entries in order, each from whichever node's file has it. */
 final class KeptLane {
   /** Events before a file may race with those this long after its start. */
-  private static final long REACH_NS = 2L * Protocol.MAX_ERROR_NS;
+  static final long REACH_NS = 2L * Protocol.MAX_ERROR_NS;
 
   private final Playback.Pages pages;
 

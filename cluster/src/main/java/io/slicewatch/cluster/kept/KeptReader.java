@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.log.RecordFormat;
 /** Reads the records of one {@link KeptFile}, up to the first that is missing or damaged. */
 final class KeptReader {
   private final Playback.Pages pages;
@@ -22,7 +25,7 @@ final class KeptReader {
     }
     int length = RecordFormat.HEADER_BYTES + header.length();
     fill(length);
-    byte[] record = header.movedTo(at).entryIn(buffer);
+    byte[] record = header.entryIn(buffer);
     at += record == null ? 0 : length;
     return record;
   }

@@ -1,5 +1,13 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.ArrayList;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.DiskFile;
+import java.util.List;
+import io.slicewatch.cluster.node.NodeServices;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 /**
  * Copies the entries that one node applies of one lane into {@link KeptFile}s. The lane never waits
  * for it: while the disk is slow or nearly full, entries are left out.

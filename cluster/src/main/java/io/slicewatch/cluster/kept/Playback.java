@@ -1,5 +1,26 @@
 package io.slicewatch.cluster.kept;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.rules.program.AppliedRules;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Inbox;
+import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
+import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.lane.LaneRecords;
+import java.util.List;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.cluster.feed.RangeRouter;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.Spill;
+import io.slicewatch.engine.order.TraceSink;
 /**
  * Plays kept events in the trace's order, through the routing and the inbox that shards have.
  *
@@ -19,10 +40,6 @@ public final class Playback {
   public interface Audience {
     RuleSet rules();
 
-    default PositionRange range(Program program) {
-      return PositionRange.ALL;
-    }
-
     /** Begins a stretch, for a program whose rules take effect at its start. */
     TraceSink begin(Program program, Sources sources);
 
@@ -38,12 +55,12 @@ public final class Playback {
 
   private final KeptCatalog catalog;
   private final List<KeptLane> lanes;
-  private final Spill spill;
+  private final @Nullable Spill spill;
   private final AtomicLong events = new AtomicLong();
   private volatile long firstNs;
   private volatile long reachedNs;
 
-  public Playback(KeptCatalog catalog, Pages pages, Spill spill) {
+  public Playback(KeptCatalog catalog, Pages pages, @Nullable Spill spill) {
     this.catalog = catalog;
     this.spill = spill;
     this.lanes = catalog.lanes().stream().map(id -> new KeptLane(pages, catalog.filesOf(id))).toList();
@@ -144,8 +161,7 @@ public final class Playback {
     Input(Audience audience, long fromNs, boolean isFresh) {
       Sources sources = new Sources();
       program = Program.of(AppliedRules.startingAt(audience.rules(), fromNs, !isFresh), 0);
-      PositionRange range = audience.range(program);
-      routers = lanes.stream().map(_ -> new RangeRouter(program, range)).toList();
+      routers = lanes.stream().map(_ -> new RangeRouter(program, PositionRange.ALL)).toList();
       inbox = new Inbox(program, sources, spill);
       sink = audience.begin(program, sources);
       BitSet rules = new BitSet();

@@ -1,5 +1,26 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.HashMap;
+import io.slicewatch.wire.Keys;
+import java.util.List;
+import java.util.Map;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
 /**
  * Picks one slice's events out of a {@link Playback}: those of a rule that have one of some keys,
  * and differ in none of them. It also picks the gaps in the rule's event types.
@@ -28,12 +49,6 @@ public final class SliceStory implements Playback.Audience {
   @Override
   public RuleSet rules() {
     return rule;
-  }
-
-  @Override
-  public PositionRange range(Program program) {
-    RuleVersion version = program.rule(0);
-    return version.hasLookups() ? PositionRange.ALL : Binding.of(version, keys).range(program, version).widenedToParent();
   }
 
   @Override
@@ -72,7 +87,7 @@ public final class SliceStory implements Playback.Audience {
       for (int event = 0; event < block.size(); event++) {
         EventType type = program.type(block.type(event));
         if (block.timeNs(event) >= fromNs && isInSlice(type, block, event)) {
-          listener.event(Verdicts.describe(type, sources, block, event), block.flags(event) == 0);
+          listener.event(Verdicts.evidence(type, sources, block, event, "", ""), block.flags(event) == 0);
         }
       }
     }

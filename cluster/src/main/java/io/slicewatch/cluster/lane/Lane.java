@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.kept.KeptWriter;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedZones;
 import io.slicewatch.cluster.log.CommittedLog;
@@ -25,6 +27,7 @@ public final class Lane implements LogOwner {
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable Primary primary;
+  private @Nullable KeptWriter kept;
   private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
 
@@ -38,6 +41,19 @@ public final class Lane implements LogOwner {
     this.committed = new LaneState(map.log(lane).fromNs());
   }
 
+  /** Has every committed entry also go to where events are kept for backtests. */
+  public Lane keepingEventsIn(KeptWriter writer) {
+    kept = writer;
+    return this;
+  }
+
+  /** The latest time that an event or a closed gap of the entries so far can have. */
+  private long coveredNs() {
+    Loss loss = map.log(lane).open().loss();
+    long loggedNs = Math.max(committed.greatestNs(), committed.postGap().untilNs());
+    return loss == null ? loggedNs : Math.max(loggedNs, loss.atNs() + Protocol.MAX_AHEAD_NS);
+  }
+
   @Override
   public void restore(byte[] head) {
     committed = LaneState.fromHead(head);
@@ -45,6 +61,9 @@ public final class Lane implements LogOwner {
 
   @Override
   public void apply(long offset, byte[] entry) {
+    if (kept != null) {
+      kept.add(offset, entry, coveredNs(), this::head);
+    }
     committed.apply(offset, entry);
     if (primary != null) {
       primary.committed(offset, entry);

@@ -64,7 +64,7 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
   }
 
   /** The earliest frontier of any of these types. */
-  long ofAll(Collection<String> eventTypes) {
+  public long ofAll(Collection<String> eventTypes) {
     return eventTypes.stream().mapToLong(this::ofType).min().orElse(commonNs);
   }
 

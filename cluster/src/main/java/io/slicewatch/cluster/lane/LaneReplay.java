@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.Collectors;
+import io.slicewatch.engine.gaps.Gap;
+import java.util.List;
 /** A lane's state for a reader outside the lane, which follows its entries from a head on. */
 public final class LaneReplay implements LaneEntries {
   private final LaneState state;

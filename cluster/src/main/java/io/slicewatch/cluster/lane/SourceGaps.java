@@ -331,6 +331,10 @@ final class SourceGaps {
 
   /** The gaps that are open and not dismissed, in order of ID. */
   List<Gap> openGaps() {
+    return openGaps(sourcesByOpenGap);
+  }
+
+  static List<Gap> openGaps(Map<Long, Set<Source>> sourcesByOpenGap) {
     List<Gap> gaps = new ArrayList<>();
     new TreeMap<>(sourcesByOpenGap)
         .forEach((id, sources) -> {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * which another copy must repair, from a write that was torn before anyone relied on it.
  */
 public final class RecordFormat {
-  static final int HEADER_BYTES = 32;
+  public static final int HEADER_BYTES = 32;
 
   private static final int MAGIC = 0x534c_4701;
   private static final int CHECKED_BYTES = 28;
@@ -50,7 +50,7 @@ public final class RecordFormat {
     this.epoch = epoch;
   }
 
-  byte[] header(long offset, long committed, byte[] entry) {
+  public byte[] header(long offset, long committed, byte[] entry) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(MAGIC).putInt(entry.length).putLong(offset).putLong(committed);
     header.putInt(crc(entry, 0, entry.length));
@@ -65,7 +65,7 @@ public final class RecordFormat {
   }
 
   /** The header at this place, or null if there is no valid one. */
-  @Nullable Header headerAt(byte[] bytes, int at) {
+  public @Nullable Header headerAt(byte[] bytes, int at) {
     if (at > bytes.length - HEADER_BYTES || bytes[at] != (byte) (MAGIC >>> 24)) {
       return null;
     }

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.kept.EventKeeper;
+import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.cluster.kept.KeptWriter;
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.ParkedSources;
@@ -43,6 +47,10 @@ final class Supervisor {
   private final Set<Address> running = new LinkedHashSet<>();
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
+
+  /** Lanes read this on their own threads, since a backup's is given no maps. */
+  private volatile EventRetention eventRetention = new EventRetention(0, 0);
+
   private boolean restored;
   private Context.@Nullable Timer sweeper;
   private Set<Address> kept = Set.of();
@@ -88,6 +96,7 @@ final class Supervisor {
 
   void follow(ClusterMap next) {
     map = next;
+    eventRetention = EventRetention.of(next.settings());
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
     keepFilesOf(wanted.keySet());
     MapUpdate update = new MapUpdate(next);
@@ -124,6 +133,9 @@ final class Supervisor {
       wanted.put(Detours.address(self), own -> new Detours(own, next));
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
+      if (eventRetention.isOn()) {
+        wanted.put(EventKeeper.address(self), own -> new EventKeeper(own, services, () -> eventRetention));
+      }
     }
     for (LogChain log : next.logs()) {
       if (log.candidates().contains(self)
@@ -150,7 +162,8 @@ final class Supervisor {
     }
     ParkedSources parked = new ParkedSources();
     var _ = own.listen(Protocol.standbyFor(log), parked);
-    return current -> new Lane(own, services, current, log, parked);
+    KeptWriter writer = new KeptWriter(own, services, log, () -> eventRetention);
+    return current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer);
   }
 
   /** A folder goes at the second sweep that finds it, when its actor has had time to stop. */
@@ -159,6 +172,9 @@ final class Supervisor {
     sweep("log", Address.Kind.LOG, found);
     sweep("shard", Address.Kind.SHARD, found);
     unwanted = found;
+    if (!kept.contains(EventKeeper.address(self))) {
+      EventKeeper.deleteAll(context.disk());
+    }
   }
 
   private void sweep(String parent, Address.Kind kind, Set<String> found) {

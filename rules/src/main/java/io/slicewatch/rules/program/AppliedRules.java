@@ -59,6 +59,12 @@ public record AppliedRules(
         rules, fromNs, acceptedTypes, retired, earlyStopsNs, suspended, removed, adjusts, isOn);
   }
 
+  /** The history of rules that start at a time, before which any of their events may be unseen. */
+  public static List<AppliedRules> startingAt(RuleSet rules, long fromNs, boolean isPastAGap) {
+    Set<String> unseen = isPastAGap ? rules.events().keySet() : Set.of();
+    return List.of(always(RuleSet.EMPTY), new AppliedRules(rules, fromNs, unseen).placingByOwnKey(true));
+  }
+
   /** Rules that have been in force for ever, as in a check of a file. */
   public static AppliedRules always(RuleSet rules) {
     return new AppliedRules(rules, Long.MIN_VALUE, Set.of());

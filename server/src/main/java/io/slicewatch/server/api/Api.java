@@ -26,6 +26,7 @@ public final class Api {
             new RelayRoutes(cluster, events).routes(),
             new VerdictRoutes(cluster).routes(),
             new RetentionRoutes(cluster).routes(),
+            new KeptEventRoutes(cluster).routes(),
             new InstanceRoutes(cluster).routes(),
             new MachineRoutes(cluster).routes(),
             new MetricRoutes(cluster).routes(),

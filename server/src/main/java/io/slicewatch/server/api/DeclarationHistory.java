@@ -137,17 +137,7 @@ final class DeclarationHistory {
             !namesBySpelling
                     .getOrDefault(event.spelling(), Set.of(event.name()))
                     .contains(event.name())
-                || respells(before.declared.getOrDefault(event.name(), event), event));
-  }
-
-  private static boolean respells(EventDeclaration before, EventDeclaration after) {
-    List<EventSchema.Field> fields = after.schema().fields();
-    return !before.spelling().equals(after.spelling())
-        || IntStream.range(0, fields.size())
-            .anyMatch(field -> {
-              int was = before.schema().indexOf(fields.get(field).name());
-              return was >= 0 && !before.spelling(was).equals(after.spelling(field));
-            });
+                || event.respells(before.declared.getOrDefault(event.name(), event)));
   }
 
   private void findStretches(long pendingNs, boolean isRecent) {

@@ -1,5 +1,30 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.rules.program.AppliedRules;
+import java.util.ArrayList;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.runtime.Codec;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.cluster.kept.EventKeeper;
+import io.slicewatch.cluster.kept.EventRetention;
+import java.util.HashMap;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.cluster.kept.KeptCatalog;
+import io.slicewatch.cluster.kept.KeptFile;
+import java.util.List;
+import io.slicewatch.cluster.map.LogChain;
+import java.util.Map;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.node.NodeServices;
+import java.util.Objects;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.server.security.Role;
+import java.util.TreeMap;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.cluster.control.Reply;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.kept.EventRetention;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -16,17 +17,18 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Shows and changes how many verdicts are kept. */
+/** Shows and changes how many verdicts and events are kept. */
 final class RetentionRoutes {
   /**
    * What is absent stays as it is.
    *
    * @param maxBytes 0 leaves the size to the disk
+   * @param eventsAgeMs 0 keeps no events
    */
-  record Change(@Nullable Long ageMs, @Nullable Long maxBytes) {}
+  record Change(@Nullable Long ageMs, @Nullable Long maxBytes, @Nullable Long eventsAgeMs, @Nullable Long eventsMaxBytes) {}
 
   record Report(
-      long ageMs, @Nullable Long maxBytes, long diskLimitBytes, long verdicts, long bytes) {}
+      long ageMs, @Nullable Long maxBytes, long diskLimitBytes, long verdicts, long bytes, long eventsAgeMs, long eventsMaxBytes, long eventsBytes) {}
 
   private static final long MAX_AGE_MS = DAYS.toMillis(100_000);
 
@@ -47,20 +49,31 @@ final class RetentionRoutes {
         cluster.askPrimary(
             LogChain.VERDICTS, new VerdictMessage.Query(), 0, VerdictMessage.Summary.class);
     Retention retention = Retention.of(cluster.map().settings());
+    EventRetention events = EventRetention.of(cluster.map().settings());
     return Answer.json(
         new Report(
             NANOSECONDS.toMillis(retention.ageNs()),
             retention.maxBytes() == Long.MAX_VALUE ? null : retention.maxBytes(),
             log.diskLimitBytes(),
             log.verdicts(),
-            log.bytes()));
+            log.bytes(), NANOSECONDS.toMillis(events.ageNs()), events.maxBytes(), events.isOn() ? new KeptEventRoutes(cluster).catalog().bytes() : 0));
   }
 
   private Answer change(Change change) {
     Long ageMs = change.ageMs();
     Long maxBytes = change.maxBytes();
-    if (ageMs == null && maxBytes == null) {
-      throw HttpFailure.badRequest("give \"age_ms\", \"max_bytes\" or both");
+    Long eventsAgeMs = change.eventsAgeMs();
+    Long eventsMaxBytes = change.eventsMaxBytes();
+    boolean isOfVerdicts = ageMs != null || maxBytes != null;
+    boolean isOfEvents = eventsAgeMs != null || eventsMaxBytes != null;
+    if (!isOfVerdicts && !isOfEvents) {
+      throw HttpFailure.badRequest("give \"age_ms\", \"max_bytes\", \"events_age_ms\" or \"events_max_bytes\"");
+    }
+    if (eventsAgeMs != null && eventsAgeMs != 0 && (eventsAgeMs < 1000 || eventsAgeMs > MAX_AGE_MS)) {
+      throw HttpFailure.badRequest("events are kept for 1 s to 100,000 days");
+    }
+    if (eventsMaxBytes != null && eventsMaxBytes < EventRetention.LEAST_BYTES) {
+      throw HttpFailure.badRequest("events get at least " + (EventRetention.LEAST_BYTES >> 20) + " MiB");
     }
     if (ageMs != null && (ageMs < 1000 || ageMs > MAX_AGE_MS)) {
       throw HttpFailure.badRequest("verdicts are kept for 1 s to 100,000 days");
@@ -75,7 +88,14 @@ final class RetentionRoutes {
     if (maxBytes != null) {
       set(Retention.SIZE_KEY, maxBytes == 0 ? null : maxBytes.toString());
     }
-    return Answer.json(Map.of("message", "Changed how many verdicts are kept."));
+    if (eventsMaxBytes != null) {
+      set(EventRetention.SIZE_KEY, eventsMaxBytes.toString());
+    }
+    if (eventsAgeMs != null) {
+      set(EventRetention.AGE_KEY, eventsAgeMs == 0 ? null : Long.toString(MILLISECONDS.toNanos(eventsAgeMs)));
+    }
+    String what = isOfVerdicts && isOfEvents ? "verdicts and events" : isOfEvents ? "events" : "verdicts";
+    return Answer.json(Map.of("message", "Changed how many " + what + " are kept."));
   }
 
   private void set(String key, @Nullable String value) {

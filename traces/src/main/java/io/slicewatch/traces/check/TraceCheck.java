@@ -53,6 +53,7 @@ public final class TraceCheck {
   /**
    * The outcome.
    *
+   * @param eventsBeforeStart lines earlier than the time at which it was told to start
    * @param eventsAfterEnd lines later than the time at which the check was told to stop
    * @param idleRules the rules that no event of the trace could reach
    * @param lookAlikes a note for each value that may be a mistyped form of another
@@ -61,6 +62,7 @@ public final class TraceCheck {
       TraceSummary trace,
       long violations,
       long inconclusive,
+      long eventsBeforeStart,
       long eventsAfterEnd,
       List<String> idleRules,
       List<String> lookAlikes) {}
@@ -68,12 +70,14 @@ public final class TraceCheck {
   private final Program program;
   private final TraceOptions options;
   private final Resources resources;
+  private final long startNs;
   private final OptionalLong untilNs;
   private final Sources sources = new Sources();
   private final MassLosses massLosses = new MassLosses();
   private final boolean[] typeWasSeen;
   private final LongAdder violations = new LongAdder();
   private final LongAdder inconclusive = new LongAdder();
+  private final LongAdder eventsBeforeStart = new LongAdder();
   private final LongAdder eventsAfterEnd = new LongAdder();
   private final LongAdder eventsRead = new LongAdder();
   private final Set<VerdictId> gapReports = ConcurrentHashMap.newKeySet();
@@ -86,8 +90,13 @@ public final class TraceCheck {
   /** Prepares a check that stops at {@code untilNs}, or else at the last effective time. */
   public TraceCheck(
       RuleSet rules, TraceOptions options, OptionalLong untilNs, Resources resources) {
+    this(rules, options, OptionalLong.empty(), untilNs, resources);
+  }
 
-    this.program = Program.of(List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
+  /** The same, for rules that start at {@code sinceNs}, and whose past is then a gap. */
+  public TraceCheck(RuleSet rules, TraceOptions options, OptionalLong sinceNs, OptionalLong untilNs, Resources resources) {
+    this.startNs = sinceNs.orElse(Long.MIN_VALUE);
+    this.program = Program.of(sinceNs.isPresent() ? AppliedRules.startingAt(rules, startNs, true) : List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
     this.rules = rules.rules();
     this.options = options;
     this.untilNs = untilNs;
@@ -115,6 +124,7 @@ public final class TraceCheck {
           trace,
           violations.sum(),
           inconclusive.sum(),
+          eventsBeforeStart.sum(),
           eventsAfterEnd.sum(),
           idleRules(),
           lookAlikes);
@@ -196,6 +206,8 @@ public final class TraceCheck {
       int type = events.type(event);
       if (events.timeNs(event) > endNs) {
         eventsAfterEnd.increment();
+      } else if (events.timeNs(event) < startNs) {
+        eventsBeforeStart.increment();
       } else if (type != Events.UNDECLARED) {
         if (!typeWasSeen[type]) {
           typeWasSeen[type] = true;

@@ -1,0 +1,188 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.simulator.load.Application;
+import java.util.ArrayList;
+import io.slicewatch.cluster.kept.Backtest;
+import java.time.Duration;
+import io.slicewatch.cluster.kept.EventKeeper;
+import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.cluster.kept.KeptCatalog;
+import io.slicewatch.cluster.kept.KeptFile;
+import java.util.List;
+import io.slicewatch.cluster.map.LogChain;
+import java.util.Map;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.cluster.kept.Playback;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import org.junit.jupiter.api.Test;
+import io.slicewatch.engine.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Kept events under faults of disks and sources, and what a backtest makes of them. */
+class KeptEventsTest extends ClusterScenario {
+  private static final String RULES =
+      """
+      event bill(bill: key, note: text)
+      event pay(bill: key)
+      rule paid per bill { expect bill followed by pay within 2s }
+      """;
+
+  private final Operator operator = new Operator(cluster);
+  private final List<Verdict> found = new ArrayList<>();
+  private final Application shop;
+  private int bills;
+
+  KeptEventsTest() {
+    super(Shape.PLAIN, RULES);
+    setCapacity(100L << 30);
+    shop = connect("shop", "bill", "pay");
+    keepFor(Duration.ofMinutes(3));
+    run(4000);
+  }
+
+  @Test
+  void nothingIsMissingAfterEachNodeHasLostPowerInTurn() {
+    for (Host host : cluster.hosts()) {
+      trade(30);
+      host.losePower();
+      trade(30);
+      cluster.boot(host);
+      trade(100);
+    }
+    run(5000);
+
+    assertThat(backtest(0)).hasSize(1);
+    assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
+  }
+
+  @Test
+  void theOtherCopyStandsInForADamagedOne() {
+    trade(200);
+    run(5000);
+    for (int i = 0; i < 20; i++) {
+      assertThat(cluster.hosts().getFirst().disk().flipBit(KeptEventsTest::isKept)).isPresent();
+    }
+
+    assertThat(backtest(0)).hasSize(1);
+    assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
+  }
+
+  @Test
+  void eventsGiveWayToAFullDiskWhileAlertsGoOn() {
+    trade(100);
+    setCapacity(900L << 20);
+    trade(100);
+    run(3000);
+
+    assertThat(keptPaths()).isEmpty();
+    assertThat(violated(subscriber.verdicts())).hasSize(bills / 10);
+  }
+
+  @Test
+  void aHoleInBothCopiesIsSkippedAndMakesNoFalseViolation() {
+    trade(100);
+    List<String> before = keptPaths();
+    trade(60);
+    List<String> middle = keptPaths().stream().filter(path -> !before.contains(path)).toList();
+    trade(200);
+    run(5000);
+    for (Host host : cluster.hosts()) {
+      middle.forEach(path -> host.disk().flipBit(path::equals));
+    }
+
+    assertThat(backtest(0)).hasSizeGreaterThan(1);
+    List<String> stored = violated(subscriber.verdicts());
+    assertThat(violated(found)).isSubsetOf(stored).contains("b0", "b350").hasSizeLessThan(stored.size());
+  }
+
+  @Test
+  void oldEventsAreDeletedAndAllOnceNoneAreWanted() {
+    keepFor(Duration.ofSeconds(10));
+    trade(400);
+    long wantedNs = world.trueTimeNs() - Duration.ofSeconds(10).toNanos();
+    assertThat(backtest(0).getFirst().fromNs()).isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
+
+    assertThat(operator.await(new Request.SetValue(EventRetention.AGE_KEY, null))).isPresent();
+    run(5000);
+    assertThat(keptPaths()).isEmpty();
+  }
+
+  @Test
+  void aSilenceThatBeganBeforeTheStartStillMakesSuspects() {
+    connect("bank", "pay").host().pause();
+    run(50_000);
+    long sinceNs = world.trueTimeNs();
+    run(5000);
+    trade(1);
+    run(5000);
+
+    backtest(sinceNs);
+    assertThat(violated(found)).isEmpty();
+    assertThat(found).anyMatch(Verdict::suspect);
+  }
+
+  @Test
+  void aNewcomersLateEventWithdrawsAViolation() {
+    Application bank = new Application(cluster, "bank", List.of(RuleSet.compile(RULES).event("pay")), 1 << 20, 100);
+    world.network().isolate(bank.host().id());
+    trade(1);
+    run(1000);
+    bank.emit("pay", Map.of("bill", "b0"));
+    run(6000);
+    world.network().healAll();
+    run(10_000);
+
+    backtest(0);
+    Verdict violation = found.stream().filter(Verdict::isViolation).findFirst().orElseThrow();
+    assertThat(found).anyMatch(each -> violation.id().equals(each.withdraws()));
+  }
+
+  /** Every tenth bill is not paid. */
+  private void trade(int count) {
+    for (int i = 0; i < count; i++, bills++) {
+      shop.emit("bill", Map.of("bill", "b" + bills, "note", "due"));
+      run(100);
+      if (bills % 10 != 0) {
+        shop.emit("pay", Map.of("bill", "b" + bills));
+      }
+    }
+  }
+
+  private List<Playback.Stretch> backtest(long sinceNs) {
+    List<KeptFile> files = new ArrayList<>();
+    long nowNs = world.trueTimeNs();
+    cluster.hosts().forEach(host -> files.addAll(((EventKeeper.Holdings) ask(host.id(), new EventKeeper.Query())).files()));
+    List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
+    KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of());
+    Playback.Pages pages = (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
+    return new Playback(catalog, pages, null).play(sinceNs, nowNs, false, List.of(new Backtest(RuleSet.compile(RULES), found::add)));
+  }
+
+  private Message ask(int node, Message question) {
+    return operator.await(EventKeeper.address(node), question, Duration.ofSeconds(3)).orElseThrow();
+  }
+
+  private static List<String> violated(List<Verdict> verdicts) {
+    return verdicts.stream().filter(Verdict::isViolation).flatMap(each -> each.binding().values().stream()).sorted().toList();
+  }
+
+  private void keepFor(Duration age) {
+    assertThat(operator.await(new Request.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos())))).isPresent();
+  }
+
+  private void setCapacity(long bytes) {
+    cluster.hosts().forEach(host -> host.disk().setCapacity(bytes));
+  }
+
+  private List<String> keptPaths() {
+    return cluster.hosts().stream().flatMap(host -> host.disk().paths().stream()).filter(KeptEventsTest::isKept).toList();
+  }
+
+  private static boolean isKept(String path) {
+    return path.startsWith("kept/");
+  }
+}
