@@ -25,7 +25,7 @@ final class KeptReader {
     }
     int length = RecordFormat.HEADER_BYTES + header.length();
     fill(length);
-    byte[] record = header.entryIn(buffer);
+    byte[] record = header.movedTo(at).entryIn(buffer);
     at += record == null ? 0 : length;
     return record;
   }

@@ -148,7 +148,7 @@ public final class Playback {
       int count = batch == null ? 0 : input.inbox.add(index, 0, batch);
       events.addAndGet(input.equals(inputs.getFirst()) ? count : 0);
     }
-    return entryBytes > 0;
+    return bytes > 0;
   }
 
   /** One audience's way from the lanes to its sink, for one stretch. */

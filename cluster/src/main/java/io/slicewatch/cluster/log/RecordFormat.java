@@ -31,7 +31,7 @@ public final class RecordFormat {
       return at + HEADER_BYTES + length;
     }
 
-    Header movedTo(int otherAt) {
+    public Header movedTo(int otherAt) {
       return new Header(otherAt, length, offset, committed, checksum);
     }
 

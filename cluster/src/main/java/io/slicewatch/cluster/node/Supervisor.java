@@ -3,7 +3,6 @@ package io.slicewatch.cluster.node;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.kept.KeptWriter;
-import io.slicewatch.rules.program.Timer;
 import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.ParkedSources;

@@ -33,8 +33,8 @@ import io.slicewatch.cluster.control.Reply;
  * hold every field, so they are for tokens that could also get those by applying a rule.
  */
 final class KeptEventRoutes {
-  private static final Duration LIST_PATIENCE = Duration.ofSeconds(2);
-  private static final Duration READ_PATIENCE = Duration.ofSeconds(4);
+  private static final Duration PATIENCE_IF_DOWN = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final int READ_ATTEMPTS = 3;
 
   private final ClusterAccess cluster;
@@ -63,7 +63,7 @@ final class KeptEventRoutes {
     long nowNs = services.clock().nowNs();
     Map<Integer, CompletableFuture<Message>> replies = new TreeMap<>();
     for (Member member : map.members()) {
-      replies.put(member.id(), cluster.ask(EventKeeper.address(member.id()), new EventKeeper.Query(), LIST_PATIENCE));
+      replies.put(member.id(), cluster.ask(EventKeeper.address(member.id()), new EventKeeper.Query(), member.up() ? PATIENCE : PATIENCE_IF_DOWN));
     }
     List<KeptFile> files = new ArrayList<>();
     List<Integer> silent = new ArrayList<>();
@@ -107,10 +107,10 @@ final class KeptEventRoutes {
     call.reserve(2L * EventKeeper.PAGE_BYTES);
     for (int attempt = 0; attempt < READ_ATTEMPTS; attempt++) {
       Member holder = cluster.map().member(node);
-      if (holder == null || (attempt > 0 && !holder.available())) {
+      if (holder == null || (attempt > 0 && !holder.up())) {
         break;
       }
-      if (ClusterAccess.await(cluster.ask(EventKeeper.address(node), read, READ_PATIENCE)) instanceof EventKeeper.Page page) {
+      if (ClusterAccess.await(cluster.ask(EventKeeper.address(node), read, PATIENCE)) instanceof EventKeeper.Page page) {
         return Answer.ok("application/octet-stream", page.bytes());
       }
     }
