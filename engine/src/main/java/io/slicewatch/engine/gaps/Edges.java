@@ -10,8 +10,10 @@ import io.slicewatch.engine.races.RaceFacts;
 import io.slicewatch.engine.races.RaceFacts.Racers;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ final class Edges {
   private final Cases cases;
   private final Ledger ledger;
   private final Supplier<RaceFacts> races;
+  private final Map<Long, Boolean> areSumsByTypes = new HashMap<>();
 
   /** The time of the last notice, and the horizon for which {@link #isStartNear} holds. */
   private long noticeNs = Long.MIN_VALUE;
@@ -66,6 +69,7 @@ final class Edges {
   /** Call this at each notice, and when the rule is edited. */
   void reconsider(long nowNs) {
     noticeNs = Math.max(noticeNs, nowNs);
+    areSumsByTypes.clear();
     knownForNs = Long.MIN_VALUE;
     isStartNear = false;
   }
@@ -100,6 +104,18 @@ final class Edges {
         .filter(start -> !isSequel(start, timeNs))
         .reduce(Cause::join)
         .orElse(null);
+  }
+
+  /** Whether an event leaves an instance the same whether hidden ones come before it or after. */
+  boolean commutes(int trigger, Cause hidden) {
+    RuleShape shape = cases.shape();
+    return shape.version.variables().count() > 0
+        && shape.masks.length == 1
+        && !shape.version.hasWindows()
+        && !shape.readsTime
+        && areSumsByTypes.computeIfAbsent(
+            hidden.types() | shape.typeBit(trigger),
+            types -> races().areSums(shape.writersOf(types)));
   }
 
   /** Whether an overflow of the same types goes on at a step, so that a start adds nothing. */
