@@ -19,6 +19,8 @@ import io.slicewatch.cluster.control.Request;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.slicewatch.engine.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,12 +84,13 @@ class KeptEventsTest extends ClusterScenario {
     assertThat(violated(subscriber.verdicts())).hasSize(bills / 10);
   }
 
-  @Test
-  void aHoleInBothCopiesIsSkippedAndMakesNoFalseViolation() {
+  @ParameterizedTest
+  @ValueSource(strings = {"kept/", "kept/0-", "kept/1-"})
+  void aHoleInBothCopiesIsSkippedAndMakesNoFalseViolation(String lanes) {
     trade(100);
     List<String> before = keptPaths();
     trade(60);
-    List<String> middle = keptPaths().stream().filter(path -> !before.contains(path)).toList();
+    List<String> middle = keptPaths().stream().filter(path -> path.startsWith(lanes) && !before.contains(path)).toList();
     trade(200);
     run(5000);
     for (Host host : cluster.hosts()) {

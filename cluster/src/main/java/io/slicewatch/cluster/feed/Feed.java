@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.rules.program.Timer;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;

@@ -16,8 +16,11 @@ final class KeptLane {
 
   private final Playback.Pages pages;
 
-  /** The files that have not been opened, by first offset. */
-  private final List<KeptFile> files;
+  /** The files from which it may start, by first offset. */
+  private final List<KeptFile> starts;
+
+  /** Those of them that may yet have the next entry. */
+  private List<KeptFile> files = List.of();
 
   private LaneReplay replay = new LaneReplay();
   private @Nullable KeptReader reader;
@@ -25,8 +28,8 @@ final class KeptLane {
 
   KeptLane(Playback.Pages pages, List<KeptFile> files) {
     this.pages = pages;
-    this.files = new ArrayList<>(files);
-    this.files.sort(Comparator.comparingLong(KeptFile::firstOffset));
+    this.starts = new ArrayList<>(files);
+    this.starts.sort(Comparator.comparingLong(KeptFile::firstOffset));
   }
 
   /** The earliest time that can be judged by reading a lane from this file on. */
@@ -36,7 +39,7 @@ final class KeptLane {
 
   /** The least time that {@link #seek} takes, or the greatest long if no file is left. */
   long earliestNs() {
-    return files.stream().mapToLong(KeptLane::completeFromNs).min().orElse(Long.MAX_VALUE);
+    return starts.stream().mapToLong(KeptLane::completeFromNs).min().orElse(Long.MAX_VALUE);
   }
 
   /** A lane that was added to the cluster holds nothing from before that. */
@@ -46,14 +49,18 @@ final class KeptLane {
 
   /** Goes to the last file that starts before a time. Returns false if that cannot be read. */
   boolean seek(long timeNs) {
+    files = new ArrayList<>(starts);
     KeptFile file = takeLast(each -> completeFromNs(each) <= timeNs);
-    if (file == null || !open(file, file.firstOffset())) {
-      return false;
+    if (file != null && open(file, file.firstOffset())) {
+      return true;
     }
-    // Another lane may yet fail to seek, and then this one does so again.
-    files.add(file);
-    files.sort(Comparator.comparingLong(KeptFile::firstOffset));
-    return true;
+    starts.remove(file);
+    return false;
+  }
+
+  /** Makes it start only after the entry that it could not read. */
+  void passHole() {
+    starts.removeIf(file -> file.firstOffset() <= nextOffset);
   }
 
   /** Shows the next entry, and returns its size, or 0 if no file has it. */

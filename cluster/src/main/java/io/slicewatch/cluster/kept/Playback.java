@@ -148,6 +148,9 @@ public final class Playback {
       int count = batch == null ? 0 : input.inbox.add(index, 0, batch);
       events.addAndGet(input.equals(inputs.getFirst()) ? count : 0);
     }
+    if (bytes == 0) {
+ lane.passHole();
+ }
     return bytes > 0;
   }
 
