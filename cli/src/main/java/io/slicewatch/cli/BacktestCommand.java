@@ -1,53 +1,65 @@
 package io.slicewatch.cli;
 
-import java.util.ArrayList;
 import io.slicewatch.cluster.kept.Backtest;
+import io.slicewatch.cluster.kept.KeptCatalog;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.slicewatch.rules.EventDeclaration;
-import java.io.IOException;
 import tools.jackson.databind.JsonNode;
-import io.slicewatch.cluster.kept.KeptCatalog;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.syntax.RuleCompiler;
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
-import java.util.TreeMap;
-import io.slicewatch.engine.VerdictJson;
-import io.slicewatch.rules.Warnings;
+
 /** Tries rules on the events that a cluster has kept. */
-@Command(name = "backtest", sortOptions = false,
+@Command(
+    name = "backtest",
+    sortOptions = false,
     description = {
       "Run rules on the events that the cluster has kept. Nobody is notified.",
       "Exit status 1 means that there was a violation, or with --diff a difference."
     })
 final class BacktestCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", arity = "0..*",
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..*",
       description = "Rule files, which may use the cluster's events. Default: the rules in force.")
   List<Path> paths = List.of();
 
   @Mixin KeptEventOptions kept;
 
-  @Option(names = "--diff",
+  @Option(
+      names = "--diff",
       description = "Print only the violations that these rules add to those in force, or remove.")
   boolean diff;
 
-  @Option(names = "--fresh",
-      description = "Take it that nothing happened before the start. This can give false violations.")
+  @Option(
+      names = "--fresh",
+      description =
+          "Take it that nothing happened before the start. This can give false violations.")
   boolean fresh;
 
-  @Option(names = "--emitted", paramLabel = "TYPE", split = ",",
-      description = "Event types that only Java emitters send, and that are kept whole even if undeclared.")
+  @Option(
+      names = "--emitted",
+      paramLabel = "TYPE",
+      split = ",",
+      description =
+          "Event types that only Java emitters send, and that are kept whole even if undeclared.")
   List<String> emitted = List.of();
 
   @Option(names = "--json", description = "Print verdicts only, one line of JSON each.")
@@ -70,34 +82,47 @@ final class BacktestCommand implements Callable<Integer> {
     RuleSet inForce = RuleFiles.compile(answer);
     RuleSet tried =
         paths.isEmpty()
-            ? only(inForce, rule -> owner.equals(TeamNames.NONE) || TeamNames.teamOf(rule.name()).equals(owner))
+            ? only(
+                inForce,
+                rule -> owner.equals(TeamNames.NONE) || TeamNames.teamOf(rule.name()).equals(owner))
             : compile(owner, inForce);
     if (tried.rules().isEmpty()) {
-      throw CommandFailure.badInput("there are no rules " + (paths.isEmpty() ? "in force" : "in these files"));
+      throw CommandFailure.badInput(
+          "there are no rules " + (paths.isEmpty() ? "in force" : "in these files"));
     }
     KeptCatalog catalog = KeptEventOptions.catalog(client);
     SortedOutput output = new SortedOutput(json);
     ViolationDiff difference = new ViolationDiff();
     List<Backtest> runs = new ArrayList<>();
-    runs.add(new Backtest(tried, verdict -> {
-      violations += verdict.isViolation() ? 1 : verdict.withdraws() == null ? 0 : -1;
-      inconclusive += verdict.isViolation() ? 0 : 1;
-      if (diff) {
-        difference.take(ViolationDiff.Side.ADDED, verdict);
-      } else {
-        output.add(verdict);
-      }
-    }));
+    runs.add(
+        new Backtest(
+            tried,
+            verdict -> {
+              violations += verdict.isViolation() ? 1 : verdict.withdraws() == null ? 0 : -1;
+              inconclusive += verdict.isViolation() ? 0 : 1;
+              if (diff) {
+                difference.take(ViolationDiff.Side.ADDED, verdict);
+              } else {
+                output.add(verdict);
+              }
+            }));
     RuleSet replaced = only(inForce, rule -> isReplaced(rule, tried));
     if (diff && !replaced.rules().isEmpty()) {
-      runs.add(new Backtest(replaced, verdict -> difference.take(ViolationDiff.Side.REMOVED, verdict)));
+      runs.add(
+          new Backtest(replaced, verdict -> difference.take(ViolationDiff.Side.REMOVED, verdict)));
     }
-    KeptEventOptions.Played played = kept.play(client, catalog, startNs(runs, inForce, catalog), fresh, runs);
+    KeptEventOptions.Played played =
+        kept.play(client, catalog, startNs(runs, inForce, catalog), fresh, runs);
     difference.printTo(output);
     output.flush();
-    String summary = "%s and %s in %s, against %s, %s.".formatted(
-        CheckCommand.count(violations, "violation"), CheckCommand.count(inconclusive, "inconclusive verdict"),
-        CheckCommand.count(played.events(), "event"), CheckCommand.count(tried.rules().size(), "rule"), played.times());
+    String summary =
+        "%s and %s in %s, against %s, %s."
+            .formatted(
+                CheckCommand.count(violations, "violation"),
+                CheckCommand.count(inconclusive, "inconclusive verdict"),
+                CheckCommand.count(played.events(), "event"),
+                CheckCommand.count(tried.rules().size(), "rule"),
+                played.times());
     summary += diff ? "\n" + difference.summary() : "";
     if (json) {
       System.err.println(summary);
@@ -110,15 +135,21 @@ final class BacktestCommand implements Callable<Integer> {
     return (diff ? difference.isEmpty() : violations == 0) ? 0 : 1;
   }
 
-  /** Compiles the files as a team's, with those of the cluster's events that they do not declare. */
+  /**
+   * Compiles the files as a team's, with those of the cluster's events that they do not declare.
+   */
   private RuleSet compile(String owner, RuleSet inForce) throws IOException {
     List<RuleFile> files = new ArrayList<>();
     Map<String, EventDeclaration> others = new LinkedHashMap<>(inForce.declarations());
     for (RuleFile file : RuleFiles.read(paths)) {
-      files.add(new RuleFile(TeamNames.storedName(TeamNames.fileOf(owner, file.name())), file.text()));
+      files.add(
+          new RuleFile(TeamNames.storedName(TeamNames.fileOf(owner, file.name())), file.text()));
       RuleCompiler.eventsIn(file).forEach(others::remove);
     }
-    String events = others.values().stream().map(event -> "event " + event + "\n").collect(Collectors.joining());
+    String events =
+        others.values().stream()
+            .map(event -> "event " + event + "\n")
+            .collect(Collectors.joining());
     files.add(new RuleFile("the cluster's events", events));
     RuleSet rules = RuleFiles.compileTexts(files);
     rules.rules().forEach(rule -> Warnings.ofFalseAlerts(rule).forEach(System.err::println));
@@ -141,22 +172,28 @@ final class BacktestCommand implements Callable<Integer> {
   private long startNs(List<Backtest> runs, RuleSet inForce, KeptCatalog catalog) {
     Map<String, Long> declaredNs = new TreeMap<>();
     for (Backtest run : runs) {
-      for (String type : run.rules().rules().stream().flatMap(rule -> rule.eventNames().stream())
-          .filter(name -> !emitted.contains(name)).toList()) {
+      for (String type :
+          run.rules().rules().stream()
+              .flatMap(rule -> rule.eventNames().stream())
+              .filter(name -> !emitted.contains(name))
+              .toList()) {
         EventDeclaration stored = inForce.declarations().get(type);
         if (stored == null || !run.rules().declaration(type).canReadWhatWasStoredFor(stored)) {
           throw CommandFailure.badInput(
               ("the cluster does not declare %1$s in this way, so it has not kept what was sent of it as JSON."
-                  + " If only Java emitters send it, add --emitted %1$s. Otherwise apply its declaration now, and backtest later").formatted(type));
+                      + " If only Java emitters send it, add --emitted %1$s. Otherwise apply its declaration now, and backtest later")
+                  .formatted(type));
         }
         declaredNs.put(type, catalog.declaredSinceNs().getOrDefault(type, catalog.nowNs()));
       }
     }
     long startNs = declaredNs.values().stream().reduce(kept.sinceNs(), Math::max);
     declaredNs.values().removeIf(timeNs -> timeNs < startNs);
-    if (!declaredNs.isEmpty() && catalog.files().stream().anyMatch(file -> file.startNs() < startNs)) {
-      TraceFileOptions.note("nothing before %s is tried, when the cluster got its declaration of %s"
-          .formatted(VerdictJson.time(startNs), String.join(", ", declaredNs.keySet())));
+    if (!declaredNs.isEmpty()
+        && catalog.files().stream().anyMatch(file -> file.startNs() < startNs)) {
+      TraceFileOptions.note(
+          "nothing before %s is tried, when the cluster got its declaration of %s"
+              .formatted(VerdictJson.time(startNs), String.join(", ", declaredNs.keySet())));
     }
     return startNs;
   }

@@ -54,7 +54,9 @@ final class CheckCommand implements Callable<Integer> {
       description = "JSON lines, a JSON array, CSV or TSV, perhaps gzipped. - is standard input.")
   String events = "";
 
-  @Option(names = "--since", paramLabel = "TIME",
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
       description = "The file is complete only from here, as an export is. All before is a gap.")
   @Nullable String since;
 
@@ -105,7 +107,8 @@ final class CheckCommand implements Callable<Integer> {
     if (sinceNs.orElse(Long.MIN_VALUE) > untilNs.orElse(Long.MAX_VALUE)) {
       throw CommandFailure.badInput("--since is later than --until");
     }
-    TraceCheck check = new TraceCheck(rules, reading.options(), sinceNs, untilNs, reading.resources());
+    TraceCheck check =
+        new TraceCheck(rules, reading.options(), sinceNs, untilNs, reading.resources());
     SortedOutput output = new SortedOutput(json);
     Timer progress = new Timer("progress", true);
     TraceCheck.Result result;

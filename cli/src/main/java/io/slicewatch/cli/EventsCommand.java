@@ -1,33 +1,36 @@
 package io.slicewatch.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.util.Comparator;
+import io.slicewatch.cluster.kept.SliceStory;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.Rule;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.cluster.kept.SliceStory;
-import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.slicewatch.rules.TeamNames;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Prints one slice's story from the events that a cluster has kept. */
-@Command(name = "events", sortOptions = false,
+@Command(
+    name = "events",
+    sortOptions = false,
     description = "Print one slice's kept events, gaps and stored verdicts, in order.")
 final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
   private record Line(long timeNs, String text) {}
@@ -35,12 +38,19 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
   @Parameters(index = "0", paramLabel = "RULE", description = "The rule's name.")
   String rule = "";
 
-  @Parameters(index = "1..*", arity = "0..*", paramLabel = "KEY=VALUE", description = "Values of its parameters.")
+  @Parameters(
+      index = "1..*",
+      arity = "0..*",
+      paramLabel = "KEY=VALUE",
+      description = "Values of its parameters.")
   Map<String, String> keys = new LinkedHashMap<>();
 
   @Mixin KeptEventOptions kept;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Print only the last so many. Default: 10000.")
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Print only the last so many. Default: 10000.")
   int limit = 10_000;
 
   @Option(names = "--json", description = "Print each as one line of JSON.")
@@ -59,21 +69,38 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
     JsonNode answer = client.call("GET", team.on("/v1/rules"), null);
     String name = TeamNames.fullName(RuleTextCommands.OfFiles.teamIn(answer), rule);
     RuleSet inForce = RuleFiles.compile(answer);
-    Rule found = inForce.rule(name).orElseThrow(() -> CommandFailure.badInput("the cluster has no rule named " + Terminal.safe(name)));
+    Rule found =
+        inForce
+            .rule(name)
+            .orElseThrow(() ->
+                CommandFailure.badInput("the cluster has no rule named " + Terminal.safe(name)));
     checkOptions(found);
     SliceStory story = new SliceStory(inForce.withRules(List.of(found)), keys, this);
-    KeptEventOptions.Played played = kept.play(client, KeptEventOptions.catalog(client), kept.sinceNs(), true, List.of(story));
-    Map<String, String> filter = Map.of("rule", name, "since", VerdictJson.time(played.fromNs()), "until", VerdictJson.time(played.untilNs()));
+    KeptEventOptions.Played played =
+        kept.play(client, KeptEventOptions.catalog(client), kept.sinceNs(), true, List.of(story));
+    Map<String, String> filter =
+        Map.of(
+            "rule",
+            name,
+            "since",
+            VerdictJson.time(played.fromNs()),
+            "until",
+            VerdictJson.time(played.untilNs()));
     new VerdictFeed(client, 0, filter, true)
-        .readStored(page -> new String(page.lines(), StandardCharsets.UTF_8).lines().forEach(this::verdict));
+        .readStored(page ->
+            new String(page.lines(), StandardCharsets.UTF_8).lines().forEach(this::verdict));
     keepLast();
     lines.forEach(line -> Terminal.println(line.text));
     System.err.println(CheckCommand.count(events, "event") + " " + played.times() + ".");
     if (leftOut > 0) {
-      TraceFileOptions.note("left out " + CheckCommand.count(leftOut, "earlier line") + ". Raise --limit, or give --until");
+      TraceFileOptions.note(
+          "left out "
+              + CheckCommand.count(leftOut, "earlier line")
+              + ". Raise --limit, or give --until");
     }
     if (keys.size() < found.parameters().size() || !found.lookups().isEmpty()) {
-      TraceFileOptions.note("events that have none of these keys among their own fields are not shown");
+      TraceFileOptions.note(
+          "events that have none of these keys among their own fields are not shown");
     }
     return played.isWhole() ? 0 : CommandFailure.UNFINISHED;
   }
@@ -82,10 +109,13 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
     if (limit < 1) {
       throw CommandFailure.badInput("--limit must be at least 1");
     }
-    if (!found.parameters().containsAll(keys.keySet()) || keys.isEmpty() != found.parameters().isEmpty()) {
-      throw CommandFailure.badInput(found.parameters().isEmpty()
-          ? found.name() + " has no parameters"
-          : "give KEY=VALUE for some of the rule's parameters: " + String.join(", ", found.parameters()));
+    if (!found.parameters().containsAll(keys.keySet())
+        || keys.isEmpty() != found.parameters().isEmpty()) {
+      throw CommandFailure.badInput(
+          found.parameters().isEmpty()
+              ? found.name() + " has no parameters"
+              : "give KEY=VALUE for some of the rule's parameters: "
+                  + String.join(", ", found.parameters()));
     }
   }
 
@@ -93,9 +123,16 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
   public void event(Evidence.Event event, boolean isAccepted) {
     events++;
     ObjectNode line = JsonMapper.shared().createObjectNode();
-    line.put("event", event.event()).put("time", VerdictJson.time(event.timeNs())).put("source", event.source());
+    line.put("event", event.event())
+        .put("time", VerdictJson.time(event.timeNs()))
+        .put("source", event.source());
     event.fields().forEach(line.putObject("fields")::put);
-    String text = event.event() + " " + Terminal.pairs(line.path("fields")) + "  from " + Terminal.safe(event.source());
+    String text =
+        event.event()
+            + " "
+            + Terminal.pairs(line.path("fields"))
+            + "  from "
+            + Terminal.safe(event.source());
     if (!event.traceId().isEmpty()) {
       line.put("trace", event.traceId());
       text += "  trace " + event.traceId();
@@ -110,14 +147,21 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
   @Override
   public void gap(long atNs, Gap gap, long untilNs) {
     ObjectNode line = JsonMapper.shared().createObjectNode();
-    line.put("gap", Gap.formatId(gap.id())).put("time", VerdictJson.time(atNs)).put("source", gap.source());
+    line.put("gap", Gap.formatId(gap.id()))
+        .put("time", VerdictJson.time(atNs))
+        .put("source", gap.source());
     line.put("cause", gap.reason().name().toLowerCase(Locale.ROOT));
     String end = "opens";
     if (untilNs != Verdict.Gap.OPEN) {
       line.put("until", VerdictJson.time(untilNs));
       end = "lasts until " + VerdictJson.time(untilNs);
     }
-    add(atNs, line, "GAP %s %s: %s %s".formatted(Gap.formatId(gap.id()), end, Terminal.safe(gap.source()), gap.reason().phrase()));
+    add(
+        atNs,
+        line,
+        "GAP %s %s: %s %s"
+            .formatted(
+                Gap.formatId(gap.id()), end, Terminal.safe(gap.source()), gap.reason().phrase()));
   }
 
   private void verdict(String text) {
@@ -126,15 +170,28 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
     List<String> shared = keys.keySet().stream().filter(binding::has).toList();
     if (shared.isEmpty() == keys.isEmpty()
         && shared.stream().allMatch(key -> binding.path(key).asString().equals(keys.get(key)))) {
-      String words = Stream.of("message", "reason").map(verdict::path).filter(part -> !part.asString("").isEmpty())
-          .map(Terminal::text).collect(Collectors.joining(": "));
-      add(KeptEventOptions.nanos(Instant.parse(verdict.path("time").asString())), verdict,
-          verdict.path("verdict").asString().toUpperCase(Locale.ROOT) + " " + Terminal.pairs(binding) + "  " + words);
+      String words =
+          Stream.of("message", "reason")
+              .map(verdict::path)
+              .filter(part -> !part.asString("").isEmpty())
+              .map(Terminal::text)
+              .collect(Collectors.joining(": "));
+      add(
+          KeptEventOptions.nanos(Instant.parse(verdict.path("time").asString())),
+          verdict,
+          verdict.path("verdict").asString().toUpperCase(Locale.ROOT)
+              + " "
+              + Terminal.pairs(binding)
+              + "  "
+              + words);
     }
   }
 
   private void add(long timeNs, JsonNode asJson, String asText) {
-    lines.add(new Line(timeNs, json ? asJson.toString() : "%-30s  %s".formatted(VerdictJson.time(timeNs), asText)));
+    lines.add(
+        new Line(
+            timeNs,
+            json ? asJson.toString() : "%-30s  %s".formatted(VerdictJson.time(timeNs), asText)));
     if (lines.size() > 2L * limit) {
       keepLast();
     }

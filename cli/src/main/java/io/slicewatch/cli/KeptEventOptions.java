@@ -1,19 +1,20 @@
 package io.slicewatch.cli;
 
-import picocli.CommandLine.Option;
-import io.slicewatch.cluster.runtime.Codec;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import io.slicewatch.traces.FileSpill;
-import java.time.Instant;
 import io.slicewatch.cluster.kept.KeptCatalog;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.slicewatch.cluster.kept.Playback;
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.traces.FileSpill;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import io.slicewatch.engine.VerdictJson;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** The options of the commands that read a cluster's kept events, and the reading itself. */
 final class KeptEventOptions {
   private static final long PROGRESS_EVERY_S = 2;
@@ -32,24 +33,35 @@ final class KeptEventOptions {
     }
   }
 
-  @Option(names = "--since", paramLabel = "TIME", converter = Units.Moment.class,
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = Units.Moment.class,
       description = "Start here: RFC 3339, or an age such as 24h. Default: the oldest kept event.")
   @Nullable Instant since;
 
-  @Option(names = "--until", paramLabel = "TIME", converter = Units.Moment.class,
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = Units.Moment.class,
       description = "Stop here. Default: now.")
   @Nullable Instant until;
 
-  @Option(names = "--read-rate", paramLabel = "SIZE",
+  @Option(
+      names = "--read-rate",
+      paramLabel = "SIZE",
       description = "Read at most this much a second from the nodes. Default: 100m.")
   String readRate = "100m";
 
-  @Option(names = "--temp-dir", paramLabel = "DIR",
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIR",
       description = "Where events wait for a slow source, if they do not fit in memory.")
   Path tempDir = Path.of(System.getProperty("java.io.tmpdir"));
 
   static KeptCatalog catalog(ClusterClient client) {
-    return Codec.decode(client.bytes("/v1/kept-events", null, KeptPages.TIMEOUT_MS), KeptCatalog.class);
+    return Codec.decode(
+        client.bytes("/v1/kept-events", null, KeptPages.TIMEOUT_MS), KeptCatalog.class);
   }
 
   long sinceNs() {
@@ -61,7 +73,12 @@ final class KeptEventOptions {
   }
 
   /** Plays the events from a time on. Progress, and what is missing, go to standard error. */
-  Played play(ClusterClient client, KeptCatalog catalog, long fromNs, boolean isFresh, List<? extends Playback.Audience> audiences) {
+  Played play(
+      ClusterClient client,
+      KeptCatalog catalog,
+      long fromNs,
+      boolean isFresh,
+      List<? extends Playback.Audience> audiences) {
     long untilNs = Math.min(catalog.nowNs(), until == null ? Long.MAX_VALUE : nanos(until));
     long bytesPerSecond = Units.bytesIn(readRate);
     if (bytesPerSecond == 0) {
@@ -73,17 +90,31 @@ final class KeptEventOptions {
     try (FileSpill spill = new FileSpill(tempDir);
         ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor()) {
       Playback playback = new Playback(catalog, new KeptPages(client, bytesPerSecond), spill);
-      Runnable report = () -> System.err.println(
-          "read " + CheckCommand.count(playback.events(), "event") + ": " + playback.percentOfWayTo(untilNs) + "%");
-      var _ = progress.scheduleWithFixedDelay(report, PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
+      Runnable report =
+          () ->
+              System.err.println(
+                  "read "
+                      + CheckCommand.count(playback.events(), "event")
+                      + ": "
+                      + playback.percentOfWayTo(untilNs)
+                      + "%");
+      var _ =
+          progress.scheduleWithFixedDelay(
+              report, PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
       List<Playback.Stretch> played = playback.play(fromNs, untilNs, isFresh, audiences);
       if (played.isEmpty()) {
-        throw CommandFailure.unfinished("the nodes that answer have not kept the events of that time; see 'slicewatch retention'");
+        throw CommandFailure.unfinished(
+            "the nodes that answer have not kept the events of that time; see 'slicewatch retention'");
       }
       if (since != null && played.getFirst().fromNs() > fromNs) {
-        TraceFileOptions.note("events are kept only from " + VerdictJson.time(played.getFirst().fromNs()));
+        TraceFileOptions.note(
+            "events are kept only from " + VerdictJson.time(played.getFirst().fromNs()));
       }
-      return new Played(played.getFirst().fromNs(), played.getLast().untilNs(), playback.events(), noteHoles(played, untilNs));
+      return new Played(
+          played.getFirst().fromNs(),
+          played.getLast().untilNs(),
+          playback.events(),
+          noteHoles(played, untilNs));
     }
   }
 
@@ -95,12 +126,17 @@ final class KeptEventOptions {
       boolean isLast = i + 1 == played.size();
       if (!isLast || stretch.untilNs() < untilNs - USUAL_LAG_NS) {
         isWhole = false;
-        TraceFileOptions.note("skipped the time from %s to %s, since no node that answers has all its events"
-            .formatted(VerdictJson.time(stretch.untilNs()), VerdictJson.time(isLast ? untilNs : played.get(i + 1).fromNs())));
+        TraceFileOptions.note(
+            "skipped the time from %s to %s, since no node that answers has all its events"
+                .formatted(
+                    VerdictJson.time(stretch.untilNs()),
+                    VerdictJson.time(isLast ? untilNs : played.get(i + 1).fromNs())));
       }
       if (stretch.allRulesUntilNs() < stretch.untilNs() - USUAL_LAG_NS) {
-        TraceFileOptions.note("some rules got only as far as %s, where they wait for a source"
-            .formatted(VerdictJson.time(Math.max(stretch.fromNs(), stretch.allRulesUntilNs()))));
+        TraceFileOptions.note(
+            "some rules got only as far as %s, where they wait for a source"
+                .formatted(
+                    VerdictJson.time(Math.max(stretch.fromNs(), stretch.allRulesUntilNs()))));
       }
     }
     return isWhole;

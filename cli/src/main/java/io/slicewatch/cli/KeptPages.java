@@ -1,17 +1,18 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.server.http.Answer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import io.slicewatch.cluster.kept.EventKeeper;
+import io.slicewatch.cluster.kept.KeptFile;
+import io.slicewatch.cluster.kept.Playback;
+import io.slicewatch.server.http.Answer;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.slicewatch.cluster.kept.KeptFile;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import io.slicewatch.cluster.kept.Playback;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
 /** Fetches kept events from a cluster at a limited rate, one page ahead in each lane. */
 final class KeptPages implements Playback.Pages {
   static final int TIMEOUT_MS = 15_000;
@@ -30,7 +31,8 @@ final class KeptPages implements Playback.Pages {
   }
 
   static void noteSilent(int node) {
-    TraceFileOptions.note("node " + node + " is not answering, so only the others' copies are read");
+    TraceFileOptions.note(
+        "node " + node + " is not answering, so only the others' copies are read");
   }
 
   @Override
@@ -42,7 +44,9 @@ final class KeptPages implements Playback.Pages {
     Ahead ahead = aheadByLane.remove(file.lane());
     byte[] page = await(ahead != null && ahead.read.equals(read) ? ahead : fetch(read));
     long nowNs = System.nanoTime();
-    dueNs = Math.max(dueNs, nowNs - TimeUnit.MILLISECONDS.toNanos(100)) + TimeUnit.SECONDS.toNanos(page.length) / bytesPerSecond;
+    dueNs =
+        Math.max(dueNs, nowNs - TimeUnit.MILLISECONDS.toNanos(100))
+            + TimeUnit.SECONDS.toNanos(page.length) / bytesPerSecond;
     LockSupport.parkNanos(dueNs - nowNs);
     if (page.length == EventKeeper.PAGE_BYTES) {
       aheadByLane.put(file.lane(), fetch(new EventKeeper.Read(file, position + page.length)));
@@ -53,11 +57,15 @@ final class KeptPages implements Playback.Pages {
   private Ahead fetch(EventKeeper.Read read) {
     byte[] body = Answer.JSON.writeValueAsBytes(read);
     ClusterClient caller = client.forAnotherCaller(0);
-    return new Ahead(read, CompletableFuture.supplyAsync(() -> {
-      byte[] page = caller.bytes("/v1/kept-events/read", body, TIMEOUT_MS);
-      client.turnTo(caller.node());
-      return page;
-    }, Thread::startVirtualThread));
+    return new Ahead(
+        read,
+        CompletableFuture.supplyAsync(
+            () -> {
+              byte[] page = caller.bytes("/v1/kept-events/read", body, TIMEOUT_MS);
+              client.turnTo(caller.node());
+              return page;
+            },
+            Thread::startVirtualThread));
   }
 
   private byte[] await(Ahead asked) {

@@ -39,14 +39,20 @@ final class RetentionCommand implements Callable<Integer> {
       description = "Drop the oldest beyond this size, such as 500m or 20g. 'none' undoes that.")
   @Nullable String size;
 
-  // Kept events are what backtests run on. It is off because it doubles what lanes write, and leaves
+  // Kept events are what backtests run on. It is off because it doubles what lanes write, and
+  // leaves
   // every field on disk for longer. Turn it on where rules are still written. See
   // journal/backtests.md.
-  @Option(names = "--keep-events", paramLabel = "TIME",
-      description = "Keep accepted events this long, for 'rules backtest' and 'events'. 'none' deletes them.")
+  @Option(
+      names = "--keep-events",
+      paramLabel = "TIME",
+      description =
+          "Keep accepted events this long, for 'rules backtest' and 'events'. 'none' deletes them.")
   @Nullable String eventsAge;
 
-  @Option(names = "--max-events-size", paramLabel = "SIZE",
+  @Option(
+      names = "--max-events-size",
+      paramLabel = "SIZE",
       description = "Drop a node's oldest events beyond this size. It is 10g at first.")
   @Nullable String eventsSize;
 
@@ -101,7 +107,10 @@ final class RetentionCommand implements Callable<Integer> {
     return age.isZero()
         ? "Events are not kept."
         : "Events are kept for %s, up to %s on each node. Stored now, on all nodes: %s."
-            .formatted(Units.textOf(age), bytes(report.path("events_max_bytes")), bytes(report.path("events_bytes")));
+            .formatted(
+                Units.textOf(age),
+                bytes(report.path("events_max_bytes")),
+                bytes(report.path("events_bytes")));
   }
 
   private static String describe(JsonNode report) {

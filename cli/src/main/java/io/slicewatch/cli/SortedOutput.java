@@ -42,7 +42,11 @@ final class SortedOutput {
 
   /** Adds a verdict with a word in front, which in JSON is the member {@code change}. */
   void addChange(Verdict verdict, String word) {
-    hold(verdict, json ? "{\"change\":\"" + word + "\"," + verdict.toJson().substring(1) + "\n" : word + " " + VerdictText.render(verdict.toJson()));
+    hold(
+        verdict,
+        json
+            ? "{\"change\":\"" + word + "\"," + verdict.toJson().substring(1) + "\n"
+            : word + " " + VerdictText.render(verdict.toJson()));
   }
 
   private void hold(Verdict verdict, String text) {

@@ -1,12 +1,13 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.engine.Verdict;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.slicewatch.engine.Verdict;
+
 /**
  * The violations that only one of two runs gives. Two are the same if their rule, binding and time
  * are. The runs move in step, so only the differences and a few others are held.
@@ -30,7 +31,8 @@ final class ViolationDiff {
       return;
     }
     Side side = verdict.isViolation() == (run == Side.ADDED) ? Side.ADDED : Side.REMOVED;
-    Failure failure = new Failure(verdict.rule().name(), Map.copyOf(verdict.binding()), verdict.timeNs());
+    Failure failure =
+        new Failure(verdict.rule().name(), Map.copyOf(verdict.binding()), verdict.timeNs());
     Deque<Unmatched> alike = unmatched.computeIfAbsent(failure, _ -> new ArrayDeque<>(1));
     if (alike.isEmpty() || alike.getFirst().side == side) {
       alike.add(new Unmatched(side, verdict.toBytes()));
@@ -47,13 +49,18 @@ final class ViolationDiff {
   }
 
   void printTo(SortedOutput output) {
-    all().forEach(each -> output.addChange(Verdict.fromBytes(each.verdict), each.side.name().toLowerCase(Locale.ROOT)));
+    all()
+        .forEach(each ->
+            output.addChange(
+                Verdict.fromBytes(each.verdict), each.side.name().toLowerCase(Locale.ROOT)));
   }
 
   String summary() {
     long added = all().filter(each -> each.side == Side.ADDED).count();
-    return "Compared with the rules in force, they add %s and remove %s.".formatted(
-        CheckCommand.count(added, "violation"), CheckCommand.count(all().count() - added, "violation"));
+    return "Compared with the rules in force, they add %s and remove %s."
+        .formatted(
+            CheckCommand.count(added, "violation"),
+            CheckCommand.count(all().count() - added, "violation"));
   }
 
   private Stream<Unmatched> all() {

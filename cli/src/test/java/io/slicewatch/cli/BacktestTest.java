@@ -1,21 +1,22 @@
 package io.slicewatch.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Backtests on a cluster that lost a node while its events came. */
 class BacktestTest {
@@ -51,17 +52,27 @@ class BacktestTest {
     client.applyRules(Map.of("main.rules", RULES), true, false);
     assertThat(run("rules", "backtest").err()).contains("keeps no events", "--keep-events");
     run("retention", "--keep-events", "2m").outIfOk();
-    eventually(() -> KeptEventOptions.catalog(client), kept -> kept.lanes().stream().allMatch(lane ->
-        kept.files().stream().anyMatch(file -> file.lane() == lane && file.startNs() < kept.nowNs() - 2_000_000_000L)));
+    eventually(
+        () -> KeptEventOptions.catalog(client),
+        kept ->
+            kept.lanes().stream()
+                .allMatch(lane ->
+                    kept.files().stream()
+                        .anyMatch(file ->
+                            file.lane() == lane
+                                && file.startNs() < kept.nowNs() - 2_000_000_000L)));
 
     trace = Files.write(scratch.folder().resolve("all.jsonl"), lines(0)).toString();
-    CompletableFuture<String> sent = CompletableFuture.supplyAsync(() -> run("send", trace, "--live").outIfOk());
+    CompletableFuture<String> sent =
+        CompletableFuture.supplyAsync(() -> run("send", trace, "--live").outIfOk());
     eventually(() -> Processes.verdicts(client, "violation"), found -> !found.isEmpty());
     Children.kill(scratch.cluster().processes().getFirst());
     start = START.plusNanos(JsonMapper.shared().readTree(sent.join()).path("shift_ns").asLong());
     end = start.plusMillis(HOLDS * APART_MS - 1000);
     for (String rule : List.of("settled", "held_first", "small")) {
-      eventually(() -> Processes.verdicts(client, rule), found -> found.stream().anyMatch(each -> timeOf(each).isAfter(end)));
+      eventually(
+          () -> Processes.verdicts(client, rule),
+          found -> found.stream().anyMatch(each -> timeOf(each).isAfter(end)));
     }
     stored = Processes.verdicts(client, "");
   }
@@ -83,12 +94,17 @@ class BacktestTest {
   @Test
   void aStartAmidTheTrafficIsAGap() {
     Instant since = start.plusSeconds(2);
-    Processes.Ended ended = run("rules", "backtest", "--since", since.toString(), "--until", end.toString(), "--json");
+    Processes.Ended ended =
+        run("rules", "backtest", "--since", since.toString(), "--until", end.toString(), "--json");
     List<String> found = summaries(parse(ended), start, end);
-    assertThat(found).filteredOn(each -> each.startsWith("violation")).isSubsetOf(summaries(stored.stream(), since, end));
-    assertThat(summaries(parse(ended), since, since.plusMillis(100))).anyMatch(each -> each.startsWith("inconclusive held_first"));
+    assertThat(found)
+        .filteredOn(each -> each.startsWith("violation"))
+        .isSubsetOf(summaries(stored.stream(), since, end));
+    assertThat(summaries(parse(ended), since, since.plusMillis(100)))
+        .anyMatch(each -> each.startsWith("inconclusive held_first"));
     Instant pastGap = since.plusMillis(1001);
-    assertThat(summaries(parse(ended), pastGap, end)).isEqualTo(summaries(stored.stream(), pastGap, end));
+    assertThat(summaries(parse(ended), pastGap, end))
+        .isEqualTo(summaries(stored.stream(), pastGap, end));
   }
 
   @Test
@@ -97,7 +113,8 @@ class BacktestTest {
     String export = Files.write(scratch.folder().resolve("export.jsonl"), lines(2000)).toString();
     Instant since = START.plusSeconds(2);
     List<String> whole = violationsOfCheck(since, rules, "--events", trace);
-    assertThat(violationsOfCheck(since, rules, "--events", export)).hasSizeGreaterThan(whole.size());
+    assertThat(violationsOfCheck(since, rules, "--events", export))
+        .hasSizeGreaterThan(whole.size());
     assertThat(violationsOfCheck(since, rules, "--events", export, "--since", since.toString()))
         .isSubsetOf(whole)
         .containsAll(violationsOfCheck(since.plusMillis(1001), rules, "--events", trace));
@@ -105,11 +122,21 @@ class BacktestTest {
 
   @Test
   void theDifferenceIsWhatAnEditAddsAndRemovesAndNoneOfItIsStored() throws IOException {
-    String file = save("trial.rules",
-        "rule small per account { state start { on hold if amount > 96 or amount == 7 fail \"on trial\" } }");
-    Processes.Ended ended = run("rules", "backtest", file, "--diff", "--until", end.toString(), "--json");
-    assertThat(parse(ended).collect(Collectors.groupingBy(
-            each -> each.path("change").asString() + " " + each.at("/evidence/0/fields/amount").asString(), Collectors.counting())))
+    String file =
+        save(
+            "trial.rules",
+            "rule small per account { state start { on hold if amount > 96 or amount == 7 fail \"on trial\" } }");
+    Processes.Ended ended =
+        run("rules", "backtest", file, "--diff", "--until", end.toString(), "--json");
+    assertThat(
+            parse(ended)
+                .collect(
+                    Collectors.groupingBy(
+                        each ->
+                            each.path("change").asString()
+                                + " "
+                                + each.at("/evidence/0/fields/amount").asString(),
+                        Collectors.counting())))
         .isEqualTo(Map.of("added 7", 13L, "removed 96", 12L));
     assertThat(ended.err()).contains("add 13 violations and remove 12 violations");
     assertThat(Processes.verdicts(client, "on trial")).isEmpty();
@@ -117,7 +144,10 @@ class BacktestTest {
 
   @Test
   void anEventThatWasNotDeclaredIsNotTakenToBeAbsent() throws IOException {
-    String file = save("new.rules", "event ship(hold: key) rule shipped per hold { expect hold followed by ship within 1s }");
+    String file =
+        save(
+            "new.rules",
+            "event ship(hold: key) rule shipped per hold { expect hold followed by ship within 1s }");
     Processes.Ended ended = run("rules", "backtest", file);
     assertThat(ended.status()).isEqualTo(2);
     assertThat(ended.err()).contains("--emitted ship");
@@ -126,8 +156,16 @@ class BacktestTest {
   @Test
   void aSlicesStoryHasItsEventsAndVerdictsInOrder() {
     Processes.Ended ended = run("events", "settled", "hold=h40", "--json");
-    assertThat(parse(ended).map(each -> each.path("event").asString("") + each.path("verdict").asString("") + each.path("fields")))
-        .containsExactly("hold{\"account\":\"a0\",\"hold\":\"h40\",\"amount\":\"40\"}", "violation", "capture{\"hold\":\"h40\"}");
+    assertThat(
+            parse(ended)
+                .map(each ->
+                    each.path("event").asString("")
+                        + each.path("verdict").asString("")
+                        + each.path("fields")))
+        .containsExactly(
+            "hold{\"account\":\"a0\",\"hold\":\"h40\",\"amount\":\"40\"}",
+            "violation",
+            "capture{\"hold\":\"h40\"}");
   }
 
   /** Some captures are slow, some have no hold, and some are dropped. */
@@ -138,20 +176,27 @@ class BacktestTest {
       boolean isSlow = i % 40 == 0;
       long capturedMs = heldMs + (isSlow ? 400 : 100);
       if (i % 50 != 13 && heldMs >= fromMs) {
-        lines.add("{\"event\":\"hold\",\"source\":\"auth%d\",\"time\":\"%s\",\"account\":\"a%d\",\"hold\":\"h%d\",\"amount\":%d}"
-            .formatted(i % 6, START.plusMillis(heldMs), i % 10, i, i % 100));
+        lines.add(
+            "{\"event\":\"hold\",\"source\":\"auth%d\",\"time\":\"%s\",\"account\":\"a%d\",\"hold\":\"h%d\",\"amount\":%d}"
+                .formatted(i % 6, START.plusMillis(heldMs), i % 10, i, i % 100));
       }
       if (capturedMs >= fromMs) {
-        lines.add("{\"event\":\"capture\",\"source\":\"%s\",\"time\":\"%s\",\"hold\":\"h%d\",\"lost\":%b}"
-            .formatted(isSlow ? "slow" : "pay" + i % 6, START.plusMillis(capturedMs), i, i % 70 == 9));
+        lines.add(
+            "{\"event\":\"capture\",\"source\":\"%s\",\"time\":\"%s\",\"hold\":\"h%d\",\"lost\":%b}"
+                .formatted(
+                    isSlow ? "slow" : "pay" + i % 6, START.plusMillis(capturedMs), i, i % 70 == 9));
       }
     }
     return lines;
   }
 
   private static List<String> violationsOfCheck(Instant from, String... words) {
-    Processes.Ended ended = Processes.slicewatch(Stream.concat(Stream.of("check", "--json"), Stream.of(words)).toArray(String[]::new));
-    return summaries(parse(ended), from, Instant.MAX).stream().filter(each -> each.startsWith("violation")).toList();
+    Processes.Ended ended =
+        Processes.slicewatch(
+            Stream.concat(Stream.of("check", "--json"), Stream.of(words)).toArray(String[]::new));
+    return summaries(parse(ended), from, Instant.MAX).stream()
+        .filter(each -> each.startsWith("violation"))
+        .toList();
   }
 
   private static String save(String name, String text) throws IOException {
@@ -159,7 +204,8 @@ class BacktestTest {
   }
 
   private static Processes.Ended run(String... words) {
-    Stream<String> cluster = Stream.of("--cluster", String.join(",", scratch.cluster().endpoints()));
+    Stream<String> cluster =
+        Stream.of("--cluster", String.join(",", scratch.cluster().endpoints()));
     return Processes.slicewatch(Stream.concat(Stream.of(words), cluster).toArray(String[]::new));
   }
 
@@ -173,8 +219,18 @@ class BacktestTest {
 
   private static List<String> summaries(Stream<JsonNode> verdicts, Instant from, Instant until) {
     return verdicts
-        .filter(each -> !each.path("binding").isEmpty() && !timeOf(each).isBefore(from) && !timeOf(each).isAfter(until))
-        .map(each -> "%s %s %s %s %s".formatted(each.path("verdict").asString(), each.path("rule").asString(), each.path("binding"), each.path("time"), each.path("message")))
+        .filter(each ->
+            !each.path("binding").isEmpty()
+                && !timeOf(each).isBefore(from)
+                && !timeOf(each).isAfter(until))
+        .map(each ->
+            "%s %s %s %s %s"
+                .formatted(
+                    each.path("verdict").asString(),
+                    each.path("rule").asString(),
+                    each.path("binding"),
+                    each.path("time"),
+                    each.path("message")))
         .sorted()
         .toList();
   }

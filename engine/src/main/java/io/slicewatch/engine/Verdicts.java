@@ -137,11 +137,18 @@ public final class Verdicts {
   public static Evidence.Event evidence(
       Route route, Sources sources, EventBlock block, int event, int state, int target) {
     RuleVersion rule = route.rule();
-    return evidence(route.type(), sources, block, event, rule.stateName(state), targetName(rule, state, target));
+    return evidence(
+        route.type(),
+        sources,
+        block,
+        event,
+        rule.stateName(state),
+        targetName(rule, state, target));
   }
 
   /** Describes an event with its fields, between states of these names. */
-  public static Evidence.Event evidence(EventType type, Sources sources, EventBlock block, int event, String from, String to) {
+  public static Evidence.Event evidence(
+      EventType type, Sources sources, EventBlock block, int event, String from, String to) {
     int traceOffset = block.traceOffset(event);
     String traceId =
         traceOffset < 0
@@ -150,7 +157,12 @@ public final class Verdicts {
                 .formatHex(
                     block.bytes(event), traceOffset, traceOffset + EventBlock.TRACE_ID_BYTES);
     return new Evidence.Event(
-        type.name(), sources.name(block.source(event)), block.originalTimeNs(event), from, to, fields(type, block, event),
+        type.name(),
+        sources.name(block.source(event)),
+        block.originalTimeNs(event),
+        from,
+        to,
+        fields(type, block, event),
         traceId);
   }
 

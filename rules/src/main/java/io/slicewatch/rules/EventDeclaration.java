@@ -113,9 +113,11 @@ public record EventDeclaration(
   /** Whether this gives the event, or a field that both have, another name in JSON. */
   public boolean respells(EventDeclaration before) {
     return !before.spelling.equals(spelling)
-        || schema.fields().stream().anyMatch(field -> {
+        || schema.fields().stream()
+            .anyMatch(field -> {
               int was = before.schema.indexOf(field.name());
-              return was >= 0 && !before.spelling(was).equals(spelling(schema.indexOf(field.name())));
+              return was >= 0
+                  && !before.spelling(was).equals(spelling(schema.indexOf(field.name())));
             });
   }
 
@@ -125,8 +127,12 @@ public record EventDeclaration(
    */
   public boolean canReadWhatWasStoredFor(EventDeclaration stored) {
     return !respells(stored)
-        && (stored.condition == null || (condition != null && RuleText.expr(condition).equals(RuleText.expr(stored.condition))))
-        && schema.fields().stream().noneMatch(field -> field.isPresence() && stored.schema.indexOf(field.declaredName()) < 0);
+        && (stored.condition == null
+            || (condition != null
+                && RuleText.expr(condition).equals(RuleText.expr(stored.condition))))
+        && schema.fields().stream()
+            .noneMatch(
+                field -> field.isPresence() && stored.schema.indexOf(field.declaredName()) < 0);
   }
 
   /** The same event without the fields of these names. */

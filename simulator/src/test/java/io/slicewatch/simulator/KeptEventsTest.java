@@ -1,28 +1,29 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.load.Application;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.kept.Backtest;
-import java.time.Duration;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
-import io.slicewatch.simulator.world.Host;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.KeptFile;
-import java.util.List;
-import io.slicewatch.cluster.map.LogChain;
-import java.util.Map;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.cluster.kept.Playback;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.slicewatch.engine.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Kept events under faults of disks and sources, and what a backtest makes of them. */
 class KeptEventsTest extends ClusterScenario {
@@ -90,7 +91,10 @@ class KeptEventsTest extends ClusterScenario {
     trade(100);
     List<String> before = keptPaths();
     trade(60);
-    List<String> middle = keptPaths().stream().filter(path -> path.startsWith(lanes) && !before.contains(path)).toList();
+    List<String> middle =
+        keptPaths().stream()
+            .filter(path -> path.startsWith(lanes) && !before.contains(path))
+            .toList();
     trade(200);
     run(5000);
     for (Host host : cluster.hosts()) {
@@ -99,7 +103,10 @@ class KeptEventsTest extends ClusterScenario {
 
     assertThat(backtest(0)).hasSizeGreaterThan(1);
     List<String> stored = violated(subscriber.verdicts());
-    assertThat(violated(found)).isSubsetOf(stored).contains("b0", "b350").hasSizeLessThan(stored.size());
+    assertThat(violated(found))
+        .isSubsetOf(stored)
+        .contains("b0", "b350")
+        .hasSizeLessThan(stored.size());
   }
 
   @Test
@@ -107,7 +114,8 @@ class KeptEventsTest extends ClusterScenario {
     keepFor(Duration.ofSeconds(10));
     trade(400);
     long wantedNs = world.trueTimeNs() - Duration.ofSeconds(10).toNanos();
-    assertThat(backtest(0).getFirst().fromNs()).isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
+    assertThat(backtest(0).getFirst().fromNs())
+        .isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
 
     assertThat(operator.await(new Request.SetValue(EventRetention.AGE_KEY, null))).isPresent();
     run(5000);
@@ -130,7 +138,9 @@ class KeptEventsTest extends ClusterScenario {
 
   @Test
   void aNewcomersLateEventWithdrawsAViolation() {
-    Application bank = new Application(cluster, "bank", List.of(RuleSet.compile(RULES).event("pay")), 1 << 20, 100);
+    Application bank =
+        new Application(
+            cluster, "bank", List.of(RuleSet.compile(RULES).event("pay")), 1 << 20, 100);
     world.network().isolate(bank.host().id());
     trade(1);
     run(1000);
@@ -158,11 +168,16 @@ class KeptEventsTest extends ClusterScenario {
   private List<Playback.Stretch> backtest(long sinceNs) {
     List<KeptFile> files = new ArrayList<>();
     long nowNs = world.trueTimeNs();
-    cluster.hosts().forEach(host -> files.addAll(((EventKeeper.Holdings) ask(host.id(), new EventKeeper.Query())).files()));
+    cluster
+        .hosts()
+        .forEach(host ->
+            files.addAll(((EventKeeper.Holdings) ask(host.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
     KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of());
-    Playback.Pages pages = (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
-    return new Playback(catalog, pages, null).play(sinceNs, nowNs, false, List.of(new Backtest(RuleSet.compile(RULES), found::add)));
+    Playback.Pages pages =
+        (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
+    return new Playback(catalog, pages, null)
+        .play(sinceNs, nowNs, false, List.of(new Backtest(RuleSet.compile(RULES), found::add)));
   }
 
   private Message ask(int node, Message question) {
@@ -170,11 +185,18 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private static List<String> violated(List<Verdict> verdicts) {
-    return verdicts.stream().filter(Verdict::isViolation).flatMap(each -> each.binding().values().stream()).sorted().toList();
+    return verdicts.stream()
+        .filter(Verdict::isViolation)
+        .flatMap(each -> each.binding().values().stream())
+        .sorted()
+        .toList();
   }
 
   private void keepFor(Duration age) {
-    assertThat(operator.await(new Request.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos())))).isPresent();
+    assertThat(
+            operator.await(
+                new Request.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))
+        .isPresent();
   }
 
   private void setCapacity(long bytes) {
@@ -182,7 +204,10 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private List<String> keptPaths() {
-    return cluster.hosts().stream().flatMap(host -> host.disk().paths().stream()).filter(KeptEventsTest::isKept).toList();
+    return cluster.hosts().stream()
+        .flatMap(host -> host.disk().paths().stream())
+        .filter(KeptEventsTest::isKept)
+        .toList();
   }
 
   private static boolean isKept(String path) {

@@ -1,11 +1,12 @@
 package io.slicewatch.cluster.feed;
 
-import java.util.BitSet;
 import io.slicewatch.cluster.lane.LaneRecords;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.Program;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Routes one lane's entries as its feed does, for one inbox outside the cluster. */
 public final class RangeRouter {
   private final EntryRouter router;

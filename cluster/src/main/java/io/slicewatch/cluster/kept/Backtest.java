@@ -1,22 +1,23 @@
 package io.slicewatch.cluster.kept;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.gaps.LateNews;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.RuleSet;
-import java.util.Set;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Runs rules on a {@link Playback}, in an engine of its own whose verdicts go to no log. */
 public final class Backtest implements Playback.Audience {
   /** A newcomer's late event can withdraw any of this many latest failures. */
@@ -40,7 +41,8 @@ public final class Backtest implements Playback.Audience {
 
   @Override
   public TraceSink begin(Program program, Sources sources) {
-    Engine started = Engine.create(program, PositionRange.ALL, sources, verdict -> report(program, verdict));
+    Engine started =
+        Engine.create(program, PositionRange.ALL, sources, verdict -> report(program, verdict));
     started.useSieve();
     started.gaps().onLateNews(lateNews::add);
     engine = started;

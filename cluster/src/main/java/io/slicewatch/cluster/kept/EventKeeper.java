@@ -1,22 +1,23 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.node.NodeServices;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
 /** Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. */
 public final class EventKeeper implements Actor {
   public static final int PAGE_BYTES = 1 << 20;
@@ -87,11 +88,13 @@ public final class EventKeeper implements Actor {
 
   private void sweep() {
     List<KeptFile> files = new ArrayList<>(KeptFile.on(context.disk(), context.self().node()));
-    files.sort(Comparator.comparingLong(KeptFile::startNs).thenComparingLong(KeptFile::firstOffset));
+    files.sort(
+        Comparator.comparingLong(KeptFile::startNs).thenComparingLong(KeptFile::firstOffset));
     measure(files);
     EventRetention wanted = retention.get();
     long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
-    long oldestNs = services.clock().confirmedNs() - wanted.ageNs() - wanted.fileNs() - KeptLane.REACH_NS;
+    long oldestNs =
+        services.clock().confirmedNs() - wanted.ageNs() - wanted.fileNs() - KeptLane.REACH_NS;
     for (KeptFile file : files) {
       if (file.startNs() >= oldestNs && bytes <= wanted.allowedBytes(roomBytes)) {
         break;

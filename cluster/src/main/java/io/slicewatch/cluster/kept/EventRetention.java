@@ -2,6 +2,7 @@ package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.map.Settings;
 import java.util.concurrent.TimeUnit;
+
 /**
  * How many accepted events an operator wants kept.
  *

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.kept;
 
 import java.util.List;
 import java.util.Map;
+
 /**
  * What a cluster has kept, at one moment.
  *
@@ -11,7 +12,11 @@ import java.util.Map;
  *     needs. Lanes get no more of a posted event than is declared
  */
 public record KeptCatalog(
-    long nowNs, List<Integer> lanes, List<KeptFile> files, long bytes, List<Integer> silentNodes,
+    long nowNs,
+    List<Integer> lanes,
+    List<KeptFile> files,
+    long bytes,
+    List<Integer> silentNodes,
     Map<String, Long> declaredSinceNs) {
   List<KeptFile> filesOf(int lane) {
     return files.stream().filter(file -> file.lane() == lane).toList();

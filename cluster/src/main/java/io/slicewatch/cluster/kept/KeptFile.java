@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.log.RecordFormat;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.slicewatch.cluster.log.RecordFormat;
+
 /**
  * One node's file of a lane's consecutive entries. Its first record is the lane's head before them,
  * so it can be read with no other file. Records are in the log's {@link RecordFormat}.
@@ -25,8 +26,13 @@ public record KeptFile(int node, int lane, long firstOffset, long startNs, int t
     return disk.list(FOLDER).stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
-        .map(name -> new KeptFile(node, Integer.parseInt(name.group(1)), Long.parseLong(name.group(2)),
-            Long.parseLong(name.group(3)), Integer.parseInt(name.group(4))))
+        .map(name ->
+            new KeptFile(
+                node,
+                Integer.parseInt(name.group(1)),
+                Long.parseLong(name.group(2)),
+                Long.parseLong(name.group(3)),
+                Integer.parseInt(name.group(4))))
         .toList();
   }
 

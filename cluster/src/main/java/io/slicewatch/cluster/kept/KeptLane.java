@@ -1,14 +1,15 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.cluster.lane.LaneReplay;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import io.slicewatch.cluster.lane.LaneRecords;
-import io.slicewatch.cluster.lane.LaneReplay;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.slicewatch.wire.Protocol;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a lane's entries in order, each from whichever node's file has it. */
 final class KeptLane {
   /** Events before a file may race with those this long after its start. */
@@ -77,8 +78,8 @@ final class KeptLane {
     }
     replay.apply(nextOffset++, entry);
     for (LaneRecords visitor : visitors) {
- replay.read(entry, visitor);
-}
+      replay.read(entry, visitor);
+    }
     return entry.length;
   }
 

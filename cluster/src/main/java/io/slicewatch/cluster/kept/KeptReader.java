@@ -1,8 +1,9 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.log.RecordFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.log.RecordFormat;
+
 /** Reads the records of one {@link KeptFile}, up to the first that is missing or damaged. */
 final class KeptReader {
   private final Playback.Pages pages;

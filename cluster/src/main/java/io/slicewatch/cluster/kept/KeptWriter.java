@@ -1,13 +1,14 @@
 package io.slicewatch.cluster.kept;
 
-import java.util.ArrayList;
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
+import java.util.ArrayList;
 import java.util.List;
-import io.slicewatch.cluster.node.NodeServices;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Copies the entries that one node applies of one lane into {@link KeptFile}s. The lane never waits
  * for it: while the disk is slow or nearly full, entries are left out.
@@ -31,7 +32,8 @@ public final class KeptWriter {
   private long unwrittenBytes;
   private boolean isPaused;
 
-  public KeptWriter(Context context, NodeServices services, int lane, Supplier<EventRetention> retention) {
+  public KeptWriter(
+      Context context, NodeServices services, int lane, Supplier<EventRetention> retention) {
     this.context = context;
     this.services = services;
     this.lane = lane;
@@ -53,10 +55,14 @@ public final class KeptWriter {
       endFile();
       return;
     }
-    if (file == null || offset != nextOffset || fileBytes >= wanted.fileBytes()
+    if (file == null
+        || offset != nextOffset
+        || fileBytes >= wanted.fileBytes()
         || startNs - file.startNs() >= wanted.fileNs()) {
       endFile();
-      file = new KeptFile(context.self().node(), lane, offset, startNs, context.random().nextInt(TAGS));
+      file =
+          new KeptFile(
+              context.self().node(), lane, offset, startNs, context.random().nextInt(TAGS));
       append(offset, head.get());
     }
     append(offset, entry);
@@ -69,7 +75,8 @@ public final class KeptWriter {
   /** Each new start costs a head, so trouble makes one long pause and not many short ones. */
   private boolean canWrite(EventRetention wanted) {
     long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
-    boolean isBehind = unwrittenBytes > Math.max(LEAST_UNWRITTEN_BYTES, services.memoryBytes() / 256);
+    boolean isBehind =
+        unwrittenBytes > Math.max(LEAST_UNWRITTEN_BYTES, services.memoryBytes() / 256);
     if (!isPaused && (isBehind || wanted.allowedBytes(roomBytes) == 0)) {
       isPaused = true;
       context.schedule(PAUSE_NS, () -> isPaused = false);

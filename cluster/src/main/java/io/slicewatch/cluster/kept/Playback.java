@@ -1,26 +1,27 @@
 package io.slicewatch.cluster.kept;
 
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.feed.RangeRouter;
+import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.order.Spill;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.order.Inbox;
-import java.util.stream.IntStream;
-import java.util.function.IntToLongFunction;
-import io.slicewatch.cluster.lane.LaneFrontier;
-import io.slicewatch.cluster.lane.LaneRecords;
 import java.util.List;
-import io.slicewatch.engine.PositionRange;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.cluster.feed.RangeRouter;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.Spill;
-import io.slicewatch.engine.order.TraceSink;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Plays kept events in the trace's order, through the routing and the inbox that shards have.
  *
@@ -63,7 +64,8 @@ public final class Playback {
   public Playback(KeptCatalog catalog, Pages pages, @Nullable Spill spill) {
     this.catalog = catalog;
     this.spill = spill;
-    this.lanes = catalog.lanes().stream().map(id -> new KeptLane(pages, catalog.filesOf(id))).toList();
+    this.lanes =
+        catalog.lanes().stream().map(id -> new KeptLane(pages, catalog.filesOf(id))).toList();
   }
 
   /**
@@ -71,9 +73,16 @@ public final class Playback {
    *
    * @param isFresh whether nothing that matters happened before the first stretch
    */
-  public List<Stretch> play(long sinceNs, long untilNs, boolean isFresh, List<? extends Audience> audiences) {
+  public List<Stretch> play(
+      long sinceNs, long untilNs, boolean isFresh, List<? extends Audience> audiences) {
     List<Stretch> played = new ArrayList<>();
-    long fromNs = Math.max(sinceNs, catalog.files().stream().mapToLong(KeptLane::usableFromNs).min().orElse(Long.MAX_VALUE));
+    long fromNs =
+        Math.max(
+            sinceNs,
+            catalog.files().stream()
+                .mapToLong(KeptLane::usableFromNs)
+                .min()
+                .orElse(Long.MAX_VALUE));
     while (true) {
       long startNs = lanes.stream().mapToLong(KeptLane::earliestNs).reduce(fromNs, Math::max);
       if (startNs > untilNs) {
@@ -82,7 +91,8 @@ public final class Playback {
       if (lanes.stream().allMatch(lane -> lane.seek(startNs))) {
         boolean isFirst = firstNs == 0;
         firstNs = isFirst ? startNs : firstNs;
-        List<Input> inputs = audiences.stream().map(each -> new Input(each, startNs, isFresh && isFirst)).toList();
+        List<Input> inputs =
+            audiences.stream().map(each -> new Input(each, startNs, isFresh && isFirst)).toList();
         Stretch stretch = playStretch(inputs, startNs, untilNs);
         audiences.forEach(Audience::end);
         if (stretch.untilNs >= startNs) {
@@ -100,7 +110,10 @@ public final class Playback {
 
   /** How far it is on the way to a time, from 0 to 100. For any thread. */
   public int percentOfWayTo(long untilNs) {
-    return Math.clamp((long) (100.0 * (double) (reachedNs - firstNs) / (double) Math.max(1, untilNs - firstNs)), 0, 100);
+    return Math.clamp(
+        (long) (100.0 * (double) (reachedNs - firstNs) / (double) Math.max(1, untilNs - firstNs)),
+        0,
+        100);
   }
 
   private Stretch playStretch(List<Input> inputs, long fromNs, long untilNs) {
@@ -123,20 +136,27 @@ public final class Playback {
 
   private static long leastCutNs(List<Input> inputs) {
     return inputs.stream()
-        .flatMapToLong(input -> IntStream.range(0, input.program.rules().size()).mapToLong(input.sink::cutNs))
+        .flatMapToLong(
+            input -> IntStream.range(0, input.program.rules().size()).mapToLong(input.sink::cutNs))
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   private LaneFrontier frontier() {
-    return lanes.stream().map(lane -> lane.state().frontier()).reduce(LaneFrontier::and).orElseThrow();
+    return lanes.stream()
+        .map(lane -> lane.state().frontier())
+        .reduce(LaneFrontier::and)
+        .orElseThrow();
   }
 
   /** Returns false if that lane's next entry is not kept. */
   private boolean readSlowestLane(List<Input> inputs) {
-    KeptLane lane = Collections.min(lanes, Comparator.comparingLong(each -> each.state().frontier().commonNs()));
+    KeptLane lane =
+        Collections.min(
+            lanes, Comparator.comparingLong(each -> each.state().frontier().commonNs()));
     int index = lanes.indexOf(lane);
-    List<LaneRecords> routers = inputs.stream().map(input -> input.routers.get(index).records()).toList();
+    List<LaneRecords> routers =
+        inputs.stream().map(input -> input.routers.get(index).records()).toList();
     int entryBytes;
     int bytes = 0;
     do {
@@ -149,8 +169,8 @@ public final class Playback {
       events.addAndGet(input.equals(inputs.getFirst()) ? count : 0);
     }
     if (bytes == 0) {
- lane.passHole();
- }
+      lane.passHole();
+    }
     return bytes > 0;
   }
 
@@ -176,7 +196,9 @@ public final class Playback {
 
     void advance(long untilNs, IntToLongFunction frontierNs) {
       for (boolean more = true; more; ) {
-        more = inbox.advance(sink, rule -> Math.min(untilNs, frontierNs.applyAsLong(rule)), frontierNs);
+        more =
+            inbox.advance(
+                sink, rule -> Math.min(untilNs, frontierNs.applyAsLong(rule)), frontierNs);
         inbox.release(sink::cutNs, INBOX_BYTES);
       }
       if (inbox.isDamaged()) {

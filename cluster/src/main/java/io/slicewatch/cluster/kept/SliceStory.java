@@ -1,26 +1,27 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.EventBlock;
-import io.slicewatch.rules.program.EventType;
-import io.slicewatch.engine.Evidence;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.engine.gaps.GapNotice;
 import java.util.HashMap;
-import io.slicewatch.wire.Keys;
 import java.util.List;
 import java.util.Map;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Protocol;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.Verdicts;
+
 /**
  * Picks one slice's events out of a {@link Playback}: those of a rule that have one of some keys,
  * and differ in none of them. It also picks the gaps in the rule's event types.
@@ -87,7 +88,8 @@ public final class SliceStory implements Playback.Audience {
       for (int event = 0; event < block.size(); event++) {
         EventType type = program.type(block.type(event));
         if (block.timeNs(event) >= fromNs && isInSlice(type, block, event)) {
-          listener.event(Verdicts.evidence(type, sources, block, event, "", ""), block.flags(event) == 0);
+          listener.event(
+              Verdicts.evidence(type, sources, block, event, "", ""), block.flags(event) == 0);
         }
       }
     }
@@ -100,7 +102,9 @@ public final class SliceStory implements Playback.Audience {
           openGaps.put(opened.gapId(), opened.gap());
           untold.add(opened);
         }
-        case GapNotice.Stretch stretch when concernsRule(stretch.gap()) && Math.max(stretch.atNs(), stretch.untilNs()) >= fromNs ->
+        case GapNotice.Stretch stretch
+            when concernsRule(stretch.gap())
+                && Math.max(stretch.atNs(), stretch.untilNs()) >= fromNs ->
             listener.gap(stretch.atNs(), stretch.gap(), stretch.untilNs());
         case GapNotice.Ended ended -> {
           Gap gap = openGaps.remove(ended.gapId());
@@ -115,13 +119,15 @@ public final class SliceStory implements Playback.Audience {
     /** Those that end before the story starts are never told. */
     private void tellOpenGaps(long nowNs) {
       if (nowNs >= fromNs) {
-        untold.forEach(opened -> listener.gap(Math.max(fromNs, opened.atNs()), opened.gap(), Verdict.Gap.OPEN));
+        untold.forEach(opened ->
+            listener.gap(Math.max(fromNs, opened.atNs()), opened.gap(), Verdict.Gap.OPEN));
         untold.clear();
       }
     }
 
     private boolean concernsRule(Gap gap) {
-      return !Collections.disjoint(gap.seenBy(program.rule(0), fromNs).types(), program.rule(0).eventNames());
+      return !Collections.disjoint(
+          gap.seenBy(program.rule(0), fromNs).types(), program.rule(0).eventNames());
     }
 
     private boolean isInSlice(EventType type, EventBlock block, int event) {

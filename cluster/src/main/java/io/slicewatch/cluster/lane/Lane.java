@@ -1,9 +1,8 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.kept.KeptWriter;
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedZones;
+import io.slicewatch.cluster.kept.KeptWriter;
 import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.wire.Protocol;
 import org.jspecify.annotations.Nullable;
 
 /** A lane's state machine on its log. It replays the log, and then serves as {@link Primary}. */

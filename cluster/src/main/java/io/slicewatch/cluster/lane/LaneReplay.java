@@ -1,8 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.Collectors;
 import io.slicewatch.engine.gaps.Gap;
 import java.util.List;
+import java.util.stream.Collectors;
+
 /** A lane's state for a reader outside the lane, which follows its entries from a head on. */
 public final class LaneReplay implements LaneEntries {
   private final LaneState state;

@@ -133,7 +133,8 @@ final class Supervisor {
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
       if (eventRetention.isOn()) {
-        wanted.put(EventKeeper.address(self), own -> new EventKeeper(own, services, () -> eventRetention));
+        wanted.put(
+            EventKeeper.address(self), own -> new EventKeeper(own, services, () -> eventRetention));
       }
     }
     for (LogChain log : next.logs()) {

@@ -62,7 +62,8 @@ public record AppliedRules(
   /** The history of rules that start at a time, before which any of their events may be unseen. */
   public static List<AppliedRules> startingAt(RuleSet rules, long fromNs, boolean isPastAGap) {
     Set<String> unseen = isPastAGap ? rules.events().keySet() : Set.of();
-    return List.of(always(RuleSet.EMPTY), new AppliedRules(rules, fromNs, unseen).placingByOwnKey(true));
+    return List.of(
+        always(RuleSet.EMPTY), new AppliedRules(rules, fromNs, unseen).placingByOwnKey(true));
   }
 
   /** Rules that have been in force for ever, as in a check of a file. */

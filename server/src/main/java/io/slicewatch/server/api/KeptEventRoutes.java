@@ -1,32 +1,31 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.http.Answer;
-import io.slicewatch.rules.program.AppliedRules;
-import java.util.ArrayList;
-import io.slicewatch.server.http.Call;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.runtime.Codec;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
-import java.util.HashMap;
-import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.KeptFile;
-import java.util.List;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
-import java.util.Map;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.node.NodeServices;
-import java.util.Objects;
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.server.security.Role;
-import java.util.TreeMap;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
-import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.server.security.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Serves kept events as they lie on disk, so that a backtest costs the nodes only reading. They
@@ -63,7 +62,12 @@ final class KeptEventRoutes {
     long nowNs = services.clock().nowNs();
     Map<Integer, CompletableFuture<Message>> replies = new TreeMap<>();
     for (Member member : map.members()) {
-      replies.put(member.id(), cluster.ask(EventKeeper.address(member.id()), new EventKeeper.Query(), member.up() ? PATIENCE : PATIENCE_IF_DOWN));
+      replies.put(
+          member.id(),
+          cluster.ask(
+              EventKeeper.address(member.id()),
+              new EventKeeper.Query(),
+              member.up() ? PATIENCE : PATIENCE_IF_DOWN));
     }
     List<KeptFile> files = new ArrayList<>();
     List<Integer> silent = new ArrayList<>();
@@ -110,7 +114,8 @@ final class KeptEventRoutes {
       if (holder == null || (attempt > 0 && !holder.up())) {
         break;
       }
-      if (ClusterAccess.await(cluster.ask(EventKeeper.address(node), read, PATIENCE)) instanceof EventKeeper.Page page) {
+      if (ClusterAccess.await(cluster.ask(EventKeeper.address(node), read, PATIENCE))
+          instanceof EventKeeper.Page page) {
         return Answer.ok("application/octet-stream", page.bytes());
       }
     }

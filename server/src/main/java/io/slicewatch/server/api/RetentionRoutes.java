@@ -1,12 +1,12 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.kept.EventRetention;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
@@ -25,10 +25,21 @@ final class RetentionRoutes {
    * @param maxBytes 0 leaves the size to the disk
    * @param eventsAgeMs 0 keeps no events
    */
-  record Change(@Nullable Long ageMs, @Nullable Long maxBytes, @Nullable Long eventsAgeMs, @Nullable Long eventsMaxBytes) {}
+  record Change(
+      @Nullable Long ageMs,
+      @Nullable Long maxBytes,
+      @Nullable Long eventsAgeMs,
+      @Nullable Long eventsMaxBytes) {}
 
   record Report(
-      long ageMs, @Nullable Long maxBytes, long diskLimitBytes, long verdicts, long bytes, long eventsAgeMs, long eventsMaxBytes, long eventsBytes) {}
+      long ageMs,
+      @Nullable Long maxBytes,
+      long diskLimitBytes,
+      long verdicts,
+      long bytes,
+      long eventsAgeMs,
+      long eventsMaxBytes,
+      long eventsBytes) {}
 
   private static final long MAX_AGE_MS = DAYS.toMillis(100_000);
 
@@ -56,7 +67,10 @@ final class RetentionRoutes {
             retention.maxBytes() == Long.MAX_VALUE ? null : retention.maxBytes(),
             log.diskLimitBytes(),
             log.verdicts(),
-            log.bytes(), NANOSECONDS.toMillis(events.ageNs()), events.maxBytes(), events.isOn() ? new KeptEventRoutes(cluster).catalog().bytes() : 0));
+            log.bytes(),
+            NANOSECONDS.toMillis(events.ageNs()),
+            events.maxBytes(),
+            events.isOn() ? new KeptEventRoutes(cluster).catalog().bytes() : 0));
   }
 
   private Answer change(Change change) {
@@ -67,13 +81,17 @@ final class RetentionRoutes {
     boolean isOfVerdicts = ageMs != null || maxBytes != null;
     boolean isOfEvents = eventsAgeMs != null || eventsMaxBytes != null;
     if (!isOfVerdicts && !isOfEvents) {
-      throw HttpFailure.badRequest("give \"age_ms\", \"max_bytes\", \"events_age_ms\" or \"events_max_bytes\"");
+      throw HttpFailure.badRequest(
+          "give \"age_ms\", \"max_bytes\", \"events_age_ms\" or \"events_max_bytes\"");
     }
-    if (eventsAgeMs != null && eventsAgeMs != 0 && (eventsAgeMs < 1000 || eventsAgeMs > MAX_AGE_MS)) {
+    if (eventsAgeMs != null
+        && eventsAgeMs != 0
+        && (eventsAgeMs < 1000 || eventsAgeMs > MAX_AGE_MS)) {
       throw HttpFailure.badRequest("events are kept for 1 s to 100,000 days");
     }
     if (eventsMaxBytes != null && eventsMaxBytes < EventRetention.LEAST_BYTES) {
-      throw HttpFailure.badRequest("events get at least " + (EventRetention.LEAST_BYTES >> 20) + " MiB");
+      throw HttpFailure.badRequest(
+          "events get at least " + (EventRetention.LEAST_BYTES >> 20) + " MiB");
     }
     if (ageMs != null && (ageMs < 1000 || ageMs > MAX_AGE_MS)) {
       throw HttpFailure.badRequest("verdicts are kept for 1 s to 100,000 days");
@@ -92,9 +110,12 @@ final class RetentionRoutes {
       set(EventRetention.SIZE_KEY, eventsMaxBytes.toString());
     }
     if (eventsAgeMs != null) {
-      set(EventRetention.AGE_KEY, eventsAgeMs == 0 ? null : Long.toString(MILLISECONDS.toNanos(eventsAgeMs)));
+      set(
+          EventRetention.AGE_KEY,
+          eventsAgeMs == 0 ? null : Long.toString(MILLISECONDS.toNanos(eventsAgeMs)));
     }
-    String what = isOfVerdicts && isOfEvents ? "verdicts and events" : isOfEvents ? "events" : "verdicts";
+    String what =
+        isOfVerdicts && isOfEvents ? "verdicts and events" : isOfEvents ? "events" : "verdicts";
     return Answer.json(Map.of("message", "Changed how many " + what + " are kept."));
   }
 

@@ -94,9 +94,19 @@ public final class TraceCheck {
   }
 
   /** The same, for rules that start at {@code sinceNs}, and whose past is then a gap. */
-  public TraceCheck(RuleSet rules, TraceOptions options, OptionalLong sinceNs, OptionalLong untilNs, Resources resources) {
+  public TraceCheck(
+      RuleSet rules,
+      TraceOptions options,
+      OptionalLong sinceNs,
+      OptionalLong untilNs,
+      Resources resources) {
     this.startNs = sinceNs.orElse(Long.MIN_VALUE);
-    this.program = Program.of(sinceNs.isPresent() ? AppliedRules.startingAt(rules, startNs, true) : List.of(AppliedRules.always(rules).placingByOwnKey(true)), 0);
+    this.program =
+        Program.of(
+            sinceNs.isPresent()
+                ? AppliedRules.startingAt(rules, startNs, true)
+                : List.of(AppliedRules.always(rules).placingByOwnKey(true)),
+            0);
     this.rules = rules.rules();
     this.options = options;
     this.untilNs = untilNs;
