@@ -188,6 +188,7 @@ public final class Node {
         new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard);
     arrivals.start(port.loop(), port.openedNs());
     port.serve(services);
+    cluster.ruleSamples().start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(runtime)));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

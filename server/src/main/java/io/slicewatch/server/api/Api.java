@@ -27,6 +27,7 @@ public final class Api {
             new VerdictRoutes(cluster).routes(),
             new RetentionRoutes(cluster).routes(),
             new KeptEventRoutes(cluster).routes(),
+            new TrendRoutes(cluster).routes(),
             new InstanceRoutes(cluster).routes(),
             new MachineRoutes(cluster).routes(),
             new MetricRoutes(cluster).routes(),

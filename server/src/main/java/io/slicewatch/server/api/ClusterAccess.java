@@ -43,6 +43,7 @@ public final class ClusterAccess {
       new RecentAnswer<>(
           System::nanoTime, () -> StatusReport.of(Survey.take(this, _ -> true), node()));
   private final Supplier<@Nullable ClusterMap> maps;
+  private final RuleSamples ruleSamples = new RuleSamples(this);
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
   private volatile @Nullable DatedView lastReadyView;
@@ -57,6 +58,10 @@ public final class ClusterAccess {
     ClusterMap map = maps.get();
     return status.get(map == null ? 0 : map.members().size());
   }
+
+  public RuleSamples ruleSamples() {
+ return ruleSamples;
+ }
 
   /** This node's ID. */
   public int node() {

@@ -55,6 +55,10 @@ final class VerdictSearch {
   private final VerdictFilter filter;
   private final List<String> kinds;
   private final String text;
+
+  /** The same text as {@code name=value} pairs, which a binding must have exactly. */
+  private final List<String> keys;
+
   private final @Nullable Long laterThanNs;
   private final int limit;
   private final List<Found> found = new ArrayList<>();
@@ -71,7 +75,9 @@ final class VerdictSearch {
     this.filter = VerdictFilter.of(call);
     String kind = call.parameter("verdict");
     this.kinds = kind == null ? KINDS : List.of(kind.split(",", -1));
-    this.text = lower(Objects.requireNonNullElse(call.parameter("text"), "").strip());
+    String given = Objects.requireNonNullElse(call.parameter("text"), "").strip();
+    this.text = lower(given);
+    this.keys = given.contains("=") ? List.of(given.split(",? +(?=\\w+=)", -1)) : List.of();
     this.laterThanNs = Words.timeOf(call, "later_than");
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
     this.after = call.number("after", 0, Long.MAX_VALUE);
@@ -162,7 +168,7 @@ final class VerdictSearch {
           && filter.takesTime(batch.timeNs())
           && isWanted(batch.model())) {
         Verdict verdict = batch.verdict();
-        if (text.isEmpty() || hasText(verdict)) {
+        if (text.isEmpty() || hasKeys(verdict) || hasText(verdict)) {
           matches.add(new Match(number, verdict));
         }
         if (matches.size() > limit) {
@@ -178,6 +184,10 @@ final class VerdictSearch {
         && (kinds.contains(verdict.isViolation() ? "violation" : "inconclusive")
             || (verdict.suspect() && kinds.contains("suspect"))
             || (verdict.withdraws() != null && kinds.contains("withdrawal")));
+  }
+
+  private boolean hasKeys(Verdict verdict) {
+    return !keys.isEmpty() && verdict.binding().entrySet().stream().map(key -> key.getKey() + "=" + key.getValue()).toList().containsAll(keys);
   }
 
   private boolean hasText(Verdict verdict) {

@@ -64,6 +64,7 @@ let latest;
 
 /** Calls back with the cluster's status every two seconds, until the signal aborts. */
 export function watchStatus(watcher, signal) {
+  if (signal?.aborted) return;
   watchers.add(watcher);
   signal?.addEventListener('abort', () => watchers.delete(watcher));
   if (latest) watcher(latest);

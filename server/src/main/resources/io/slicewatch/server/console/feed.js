@@ -165,7 +165,7 @@ export function showFeed(page, query, signal) {
     clearTimeout(typing);
     typing = setTimeout(search, TYPING_MS);
   };
-  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Key, message, owner or ID', input: typed });
+  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Text, or name=value name=value', input: typed });
   const kind = h('select', { 'aria-label': 'Verdict', change: search },
     new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'),
     new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'));
@@ -194,7 +194,7 @@ export function showFeed(page, query, signal) {
   function search() {
     if (signal.aborted) return;
     const given = Object.entries({ team: teams.value, since: timeIn(since), until: timeIn(until),
-      rule: rules.value, verdict: kind.value, text: text.value.trim().replace(/^\w+=(?=[^=])/, '') });
+      rule: rules.value, verdict: kind.value, text: text.value.trim() });
     const filter = Object.fromEntries(given.filter(([, value]) => value));
     history.replaceState(null, '', route('alerts', filter));
     searching.abort();

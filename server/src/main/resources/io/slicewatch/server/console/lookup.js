@@ -65,12 +65,13 @@ export async function showLookup(page, query, signal) {
 
   const look = () => get('/v1/instances', [['rule', rule], ...keys.map((key) => ['key', key])]);
   const list = h('div');
-  update(list, results(await look()));
   const trouble = h('div', { role: 'status' });
   page.append(trouble, list);
   if (keys.some((key) => /=\s|\s$/.test(key))) page.append(notice('A key here starts or ends with a blank, which counts as part of it.', 'warn'));
-  watchStatus(() => look().then((found) => {
+  const refresh = () => look().then((found) => {
     update(list, results(found));
     update(trouble);
-  }, (error) => update(trouble, notice(`This may be out of date: ${error.message}`, 'bad'))), signal);
+  }, (error) => update(trouble, notice(`${list.hasChildNodes() ? 'This may be out of date: ' : ''}${error.message}`, 'bad')));
+  await refresh();
+  watchStatus(refresh, signal);
 }

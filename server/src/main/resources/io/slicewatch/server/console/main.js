@@ -6,6 +6,7 @@ import { duration, notice } from './dom.js';
 import { showFeed } from './feed.js';
 import { showHealth } from './health.js';
 import { showLookup } from './lookup.js';
+import { changePlace } from './places.js';
 import { showRule, showRules } from './rules.js';
 
 const PAGES = new Map([
@@ -19,23 +20,33 @@ const PAGES = new Map([
 
 let leaving = new AbortController();
 
-async function navigate() {
+async function navigate(change) {
   leaving.abort();
   leaving = new AbortController();
   const [, named, query] = location.hash.match(/^#\/(\w*)\??(.*)$/) ?? [];
   const name = PAGES.has(named) ? named : 'alerts';
+  const { signal } = leaving;
   const page = document.createElement('div');
+  changePlace(change, page, signal);
   document.querySelector('main').replaceChildren(page);
   for (const link of document.querySelectorAll('nav a')) {
     link.ariaCurrent = link.hash.startsWith(`#/${name}`) ? 'page' : null;
   }
-  const { signal } = leaving;
-  try {
-    await PAGES.get(name)(page, new URLSearchParams(query), signal);
-  } catch (error) {
-    page.append(notice(error.message, 'bad'));
-    // A rule that is not in force may be applied later.
-    if (error.passing || error.isNotFound) await sleep(2000).then(() => signal.aborted || navigate());
+  const problem = notice('', 'bad');
+  // A retry draws out of sight, so the error and what was typed stay until one succeeds.
+  for (let draft = page; !signal.aborted; draft = document.createElement('div')) {
+    const failing = new AbortController();
+    try {
+      await PAGES.get(name)(draft, new URLSearchParams(query), AbortSignal.any([signal, failing.signal]));
+      if (draft !== page) page.replaceWith(draft);
+      return;
+    } catch (error) {
+      if (draft !== page) failing.abort();
+      page.append(Object.assign(problem, { textContent: error.message }));
+      // A rule that is not in force may be applied later.
+      if (!error.passing && !error.isNotFound) return;
+      await sleep(2000);
+    }
   }
 }
 

@@ -4,6 +4,7 @@ import { get, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
 import { card, chips, count, duration, h, notice, pill, route, table, update } from './dom.js';
 import { isPartial, partialNotices, total } from './partial.js';
+import { trendsOf } from './trends.js';
 
 const SHOWN = 300;
 
@@ -81,7 +82,8 @@ export async function showRule(page, query, signal) {
       h('a', { class: 'button', href: route('alerts', { rule: machine.name }) }, 'Alerts'),
       h('a', { class: 'button', href: route('lookup', { rule: machine.name }) }, 'Look up a key')),
     facts,
-    body);
+    body,
+    trendsOf(machine.name, signal));
   watchStatus((status) => {
     const rule = status.rules.find((each) => each.name === machine.name);
     if (rule) update(facts, `Instances: ${total(rule.instances, rule.partial)}`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
