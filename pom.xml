@@ -43,6 +43,8 @@
     <checks.warnings>-Werror</checks.warnings>
     <fabric8.version>8.0.0</fabric8.version>
     <kafka.version>4.4.0</kafka.version>
+    <opentelemetry.version>1.68.0</opentelemetry.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 

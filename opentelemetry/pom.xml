@@ -23,7 +23,7 @@
     <dependency>
       <groupId>io.opentelemetry</groupId>
       <artifactId>opentelemetry-api</artifactId>
-      <version>1.68.0</version>
+      <version>${opentelemetry.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -43,6 +43,10 @@
         <exclude>at.yawk.lz4:lz4-java</exclude>
         <exclude>org.xerial.snappy:snappy-java</exclude>
         <exclude>org.bitbucket.b_c:jose4j</exclude>
+        <exclude>org.apache.avro:avro</exclude>
+        <exclude>com.google.protobuf:*</exclude>
+        <exclude>com.google.code.gson:gson</exclude>
+        <exclude>io.opentelemetry.proto:*</exclude>
         <exclude>com.fasterxml.jackson.core:jackson-databind</exclude>
         <exclude>com.fasterxml.jackson.core:jackson-core</exclude>
         <exclude>io.fabric8:*</exclude>
@@ -75,13 +79,24 @@
         <include>tools.jackson.dataformat:jackson-dataformat-yaml</include>
       </includes>
     </dependencySet>
-    <!-- Only the kafka command has lib/kafka on its class path. -->
+    <!-- Only the commands that read Protobuf have lib/protobuf on their class path. -->
+    <dependencySet>
+      <outputDirectory>lib/protobuf</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>com.google.protobuf:*</include>
+        <include>com.google.code.gson:gson</include>
+        <include>io.opentelemetry.proto:*</include>
+      </includes>
+    </dependencySet>
+    <!-- Only the commands for Kafka have lib/kafka on their class path. -->
     <dependencySet>
       <outputDirectory>lib/kafka</outputDirectory>
       <scope>runtime</scope>
       <includes>
         <include>org.apache.kafka:kafka-clients</include>
         <include>org.bitbucket.b_c:jose4j</include>
+        <include>org.apache.avro:avro</include>
         <include>com.fasterxml.jackson.core:jackson-databind</include>
         <include>com.fasterxml.jackson.core:jackson-core</include>
       </includes>

@@ -3,23 +3,19 @@ package io.slicewatch.cli;
 import io.slicewatch.feeds.kafka.KafkaProblem;
 import io.slicewatch.feeds.kafka.KafkaRelay;
 import io.slicewatch.feeds.kafka.KafkaSettings;
+import io.slicewatch.feeds.kafka.RecordFormat;
 import io.slicewatch.traces.Times;
 import io.slicewatch.traces.TraceOptions;
-import io.slicewatch.wire.Protocol;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,11 +27,10 @@ import picocli.CommandLine.Parameters;
     name = "kafka",
     sortOptions = false,
     description = {
-      "Feed the cluster from Kafka topics of JSON events, counting each record once.",
+      "Feed the cluster from Kafka topics, counting each record once.",
       "It runs until it is stopped. Several with one --group share the partitions."
     })
 final class KafkaCommand implements Callable<Integer> {
-  private static final String SERVERS = "bootstrap.servers";
   private static final String DEFAULT_GROUP = "slicewatch";
   private static final long LEAVE_SECONDS = 5;
 
@@ -48,12 +43,7 @@ final class KafkaCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TOPIC", arity = "1..*", description = "The topics to read.")
   List<String> topics = List.of();
 
-  @Option(
-      names = "--bootstrap-server",
-      paramLabel = "HOST:PORT,...",
-      description = "Any of Kafka's brokers.")
-  @Nullable String servers;
-
+  @Mixin KafkaClientOptions kafka;
   @Mixin ClusterOption cluster;
 
   @Option(
@@ -62,12 +52,6 @@ final class KafkaCommand implements Callable<Integer> {
       description =
           "The consumer group. A new one starts at the topics' ends. Default: the cluster's own.")
   @Nullable String group;
-
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      description = "A properties file for Kafka's client, as for TLS or SASL.")
-  @Nullable Path config;
 
   // Keeps other rules from waiting for Kafka, by --max-delay and through its outages. It is off
   // because a type that is left out is not waited for, and gives false violations. Use it when the
@@ -79,11 +63,7 @@ final class KafkaCommand implements Callable<Integer> {
       description = "The event types in the topics. Only their rules wait for Kafka. Default: all.")
   @Nullable List<String> types;
 
-  @Option(
-      names = "--time-error",
-      paramLabel = "DURATION",
-      description = "How wrong the events' times may be, up to 1s. 0 means exact. Default: 50ms.")
-  String timeError = "50ms";
+  @Mixin TimeErrorOption timeError;
 
   @Option(
       names = "--max-delay",
@@ -107,6 +87,19 @@ final class KafkaCommand implements Callable<Integer> {
               + " its records, which need one writer and heartbeats. Default: clock.")
   ProgressBy progress = ProgressBy.CLOCK;
 
+  // Has rules wait for a producer that has stopped, so --max-delay need not cover its outages. It
+  // is
+  // off because the producers must send heartbeats. Use it for change capture or an outbox. See
+  // journal/kafka-progress.md.
+  @Option(
+      names = "--heartbeats",
+      paramLabel = "TOPIC[:KEY]",
+      split = ",",
+      description =
+          "Where each producer sends heartbeats. Rules wait for all of them, and --max-delay need"
+              + " only cover a producer that is running.")
+  List<String> heartbeats = List.of();
+
   // Makes rules exact from the first start. It is off because an earlier record that does matter
   // would then give a false violation. Use it for a topic whose keys so far are finished. See
   // journal/relayed-logs.md.
@@ -122,6 +115,45 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--one-producer",
       description = "Say that a partition's records without a source happened in its order.")
   boolean oneProducer;
+
+  @Option(
+      names = "--schema-registry",
+      paramLabel = "URL",
+      split = ",",
+      description = "The registry with the schemas of Avro and Protobuf records.")
+  List<URI> registries = List.of();
+
+  @Option(
+      names = "--events-in",
+      paramLabel = "NAME",
+      description = "The member of each object that holds its event, or an array of them.")
+  @Nullable String eventsIn;
+
+  @Option(
+      names = "--debezium",
+      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
+  boolean isDebezium;
+
+  // Lets rules read a record's topic, key and headers. It is off because the command must then
+  // parse
+  // and rewrite each record. Use it if a rule's from names one. See journal/kafka-formats.md.
+  @Option(
+      names = "--metadata",
+      description =
+          "Give each record the members @topic, @key and @header.NAME. An option that names one implies this.")
+  boolean addsMetadata;
+
+  @Option(
+      names = "--id-column",
+      paramLabel = "NAME",
+      description = "The member with a record's ID. A repeat in its partition does not count.")
+  @Nullable String idColumn;
+
+  @Option(
+      names = "--id-window",
+      paramLabel = "N",
+      description = "How many offsets back a repeat is recognized. Default: 100000.")
+  int idWindow = 100_000;
 
   @Option(
       names = "--event-column",
@@ -178,20 +210,24 @@ final class KafkaCommand implements Callable<Integer> {
             timeUnit,
             zone,
             false,
+            null,
+            eventsIn,
             null);
     KafkaSettings settings =
         new KafkaSettings(
             topics,
             Objects.requireNonNullElse(group, DEFAULT_GROUP),
             this::groupId,
-            client(),
+            kafka.settings(),
             layout,
             types,
-            timeError(),
+            timeError.value(),
             maxDelay(),
             progress == ProgressBy.RECORDS,
             fresh,
-            oneProducer);
+            oneProducer,
+            format(),
+            heartbeats);
     CompletableFuture<Void> stop = new CompletableFuture<>();
     CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     // Leaving the group hands the partitions on at once.
@@ -205,10 +241,7 @@ final class KafkaCommand implements Callable<Integer> {
       KafkaRelay.run(settings, RelayCalls.of(cluster), Terminal::println, stop);
       return 0;
     } catch (KafkaProblem problem) {
-      String message = String.valueOf(problem.getMessage());
-      throw problem.isBadSetting()
-          ? CommandFailure.badInput(message)
-          : CommandFailure.unfinished(message);
+      throw KafkaClientOptions.failureOf(problem);
     } finally {
       left.complete(null);
     }
@@ -221,7 +254,12 @@ final class KafkaCommand implements Callable<Integer> {
 
   /** No default is safe: a producer that is down looks like one with nothing to say. */
   private Duration maxDelay() {
-    if (maxDelay == null && progress == ProgressBy.CLOCK) {
+    if (!heartbeats.isEmpty()
+        && (maxDelay == null || maxDelay.isZero() || progress == ProgressBy.RECORDS)) {
+      throw CommandFailure.badInput(
+          "--heartbeats replaces --progress records, and needs --max-delay: how long a running"
+              + " producer's record may take to reach Kafka. Heartbeats must come more often than that");
+    } else if (maxDelay == null && progress == ProgressBy.CLOCK) {
       throw CommandFailure.badInput(
           "say with --max-delay how long a record may take to reach Kafka, since a later one can"
               + " cause a false alert. Alerts wait as long. Kafka's producers retry for 2m by"
@@ -231,29 +269,31 @@ final class KafkaCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(maxDelay, Duration.ZERO);
   }
 
-  private Duration timeError() {
-    Duration error = timeError.matches("0(ms|s)?") ? Duration.ZERO : Units.durationIn(timeError);
-    if (error == null || error.toNanos() > Protocol.MAX_ERROR_NS) {
-      throw CommandFailure.badInput("--time-error is from 0 to 1s, such as 50ms");
-    }
-    return error;
-  }
-
-  private Map<String, String> client() throws IOException {
-    Properties file = new Properties();
-    if (config != null) {
-      try (Reader reader = Files.newBufferedReader(config)) {
-        file.load(reader);
+  private RecordFormat format() {
+    for (URI registry : registries) {
+      if (!String.valueOf(registry.getScheme()).matches("https?")
+          || registry.getHost() == null
+          || registry.getUserInfo() != null) {
+        throw CommandFailure.badInput(
+            "--schema-registry takes URLs such as https://registry:8081. A password goes in the"
+                + " --config file, as basic.auth.user.info=USER:PASSWORD");
       }
     }
-    Map<String, String> client = new HashMap<>();
-    file.stringPropertyNames().forEach(name -> client.put(name, file.getProperty(name)));
-    if (servers != null) {
-      client.put(SERVERS, servers);
-    } else if (!client.containsKey(SERVERS)) {
+    boolean eventsUseMetadata =
+        addsMetadata
+            || Stream.of(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn)
+                .anyMatch(RecordFormat::isMetadata);
+    if (idWindow < 0) {
+      throw CommandFailure.badInput("--id-window is a number of offsets, or 0 to keep repeats");
+    } else if (eventsIn != null && (eventsUseMetadata || isDebezium)) {
       throw CommandFailure.badInput(
-          "name one of Kafka's brokers with --bootstrap-server HOST:PORT");
+          "with --events-in, nothing outside that member is read, so it goes with neither --debezium nor a record's topic, key or headers");
     }
-    return client;
+    return new RecordFormat(
+        registries,
+        isDebezium,
+        eventsUseMetadata || RecordFormat.isMetadata(idColumn),
+        idColumn,
+        idWindow);
   }
 }

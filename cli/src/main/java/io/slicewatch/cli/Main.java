@@ -42,6 +42,7 @@ public final class Main {
           // Feeding a cluster.
           SendCommand.class,
           KafkaCommand.class,
+          OtlpCommand.class,
           AgentCommand.class,
           ReaperCommand.class,
 
@@ -50,6 +51,7 @@ public final class Main {
 
           // Using a cluster.
           AlertsCommand.class,
+          KafkaAlertsCommand.class,
           StatusCommand.class,
           InspectCommand.class,
           SourcesCommand.class,

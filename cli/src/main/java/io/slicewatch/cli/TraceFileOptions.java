@@ -70,6 +70,17 @@ final class TraceFileOptions {
   boolean keepOrder;
 
   @Option(
+      names = "--events-in",
+      paramLabel = "NAME",
+      description = "The member of each object that holds its event, or an array of them.")
+  @Nullable String eventsIn;
+
+  @Option(
+      names = "--debezium",
+      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
+  boolean isDebezium;
+
+  @Option(
       names = "--time-unit",
       paramLabel = "s|ms|us|ns",
       description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
@@ -99,7 +110,9 @@ final class TraceFileOptions {
         timeUnit,
         zone,
         exactKeys,
-        keepOrder);
+        keepOrder,
+        eventsIn,
+        isDebezium);
   }
 
   Resources resources() {

@@ -86,7 +86,18 @@ class ArchitectureTest {
         .resideOutsideOfPackage("io.slicewatch.feeds.kafka")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("org.apache.kafka..")
+        .resideInAnyPackage("org.apache.kafka..", "org.apache.avro..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheKafkaAndOtlpRelaysNeedProtobuf() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.slicewatch.feeds.kafka", "io.slicewatch.feeds.otlp")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("com.google.protobuf..", "io.opentelemetry.proto..")
         .check(CLASSES);
   }
 

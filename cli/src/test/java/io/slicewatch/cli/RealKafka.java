@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Kafka on loopback. Each broker is a process of its own, and the first is also the controller. */
@@ -19,6 +22,7 @@ final class RealKafka {
   private final int controllerPort;
   private final String id = "--cluster-id=" + Uuid.randomUuid();
   private final String address;
+  private Process first;
 
   /** Starts one broker on two ports. Its clients wait until it is up. */
   RealKafka(Children children, Path folder, int port) throws IOException {
@@ -26,8 +30,21 @@ final class RealKafka {
     this.folder = folder;
     this.controllerPort = port + 1;
     this.address = "127.0.0.1:" + port;
+    this.first = startFirst();
+  }
+
+  private Process startFirst() throws IOException {
     String controller = ",CONTROLLER://127.0.0.1:" + controllerPort;
-    var _ = start("broker", 0, "broker,controller", address + controller);
+    return start("broker", 0, "broker,controller", address + controller);
+  }
+
+  Process first() {
+    return first;
+  }
+
+  void restartFirst() throws IOException {
+    Children.kill(first);
+    first = startFirst();
   }
 
   /** Starts broker 1, or starts it again. */
@@ -61,7 +78,8 @@ final class RealKafka {
     return children.start(java("kafka.Kafka", file.toString()));
   }
 
-  private static ProcessBuilder java(String... words) throws IOException {
+  /** Runs a class of Kafka's or of Debezium's. */
+  static ProcessBuilder java(String... words) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"));
@@ -76,6 +94,20 @@ final class RealKafka {
 
   Admin admin() {
     return Admin.create(Map.of("bootstrap.servers", address));
+  }
+
+  /** Reads all of a topic, from its start. */
+  KafkaConsumer<String, String> reader(String topic) {
+    KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", address, "auto.offset.reset", "earliest"),
+            new StringDeserializer(),
+            new StringDeserializer());
+    consumer.assign(
+        consumer.partitionsFor(topic).stream()
+            .map(each -> new TopicPartition(topic, each.partition()))
+            .toList());
+    return consumer;
   }
 
   KafkaProducer<String, String> producer(Map<String, Object> settings) {

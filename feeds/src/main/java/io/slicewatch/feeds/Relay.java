@@ -1,8 +1,10 @@
 package io.slicewatch.feeds;
 
 import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -55,6 +57,13 @@ public final class Relay {
       }
     }
     throw new CancellationException();
+  }
+
+  /** Gives the position and the bookmark that the cluster has for a log. */
+  public RelayBatch.Receipt ask(RelayedLog log) {
+    long none = RelayBatch.NO_POSITION;
+    RelayBatch.Header header = new RelayBatch.Header(log, none, none, 0, 0, 0, List.of(), false);
+    return receiptOf(new RelayBatch(header, List.of()), _ -> "");
   }
 
   /** Makes {@link #send} give up. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a line's members their meaning, the same for every format. It is for one thread. */
@@ -232,11 +233,9 @@ final class EventDecoder {
     if (member != Members.ABSENT) {
       return new TraceException(1, name, line.kind(member) == Kind.NULL ? "is null" : "is empty");
     }
-    if (line.count == 1 && line.kind(0) == Kind.ARRAY) {
-      return new TraceException(
-          1,
-          name,
-          "is missing. If '" + line.name(0) + "' holds the events, take them out: jq -c '.[][]'");
+    String wrapping = id == declared.event ? adviceOnWrapping() : null;
+    if (wrapping != null) {
+      return new TraceException(1, name, "is missing. " + wrapping);
     }
     List<String> unknown = new ArrayList<>();
     for (int other = 0; other < line.count; other++) {
@@ -246,6 +245,20 @@ final class EventDecoder {
     }
     String near = Spelling.nearest(name, unknown).map(n -> ", but there is '" + n + "'").orElse("");
     return new TraceException(1, name, "is missing" + near + fix);
+  }
+
+  /** Says what to do, if the line looks like something that wraps events. */
+  private @Nullable String adviceOnWrapping() {
+    List<String> names = IntStream.range(0, line.count).mapToObj(line::name).toList();
+    String how = needsTime ? "pass " : "post the events themselves, or give the kafka command ";
+    if (line.count == 1 && (line.kind(0) == Kind.ARRAY || line.kind(0) == Kind.OBJECT)) {
+      return "If '%s' holds the events, %s--events-in %1$s".formatted(names.getFirst(), how);
+    }
+    boolean isEnvelope =
+        line.kind(0) != Kind.CELL
+            && (names.containsAll(List.of("op", "source"))
+                || names.equals(List.of("schema", "payload")));
+    return isEnvelope ? "If this is a change in Debezium's envelope, " + how + "--debezium" : null;
   }
 
   long timeNs(int member) {

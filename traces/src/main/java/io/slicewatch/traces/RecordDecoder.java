@@ -22,6 +22,17 @@ public final class RecordDecoder {
     this.scanner = new JsonScanner(decoder.line, false);
   }
 
+  /** A record's own time, whatever else is wrong with it, or else {@link Events#ABSENT}. */
+  public static long timeOf(Declarations declared, byte[] value) {
+    RecordDecoder one = new RecordDecoder(declared, new Sources());
+    try {
+      one.decode(value, 0);
+    } catch (TraceException _) {
+      // Its time may still be right.
+    }
+    return one.lastTimeNs();
+  }
+
   /** The events so far, with their own times or none. */
   public Events events() {
     return decoder.events;

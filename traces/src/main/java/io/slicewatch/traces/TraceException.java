@@ -9,17 +9,22 @@ public final class TraceException extends RuntimeException {
   private final String problem;
   private final boolean needsOption;
 
+  /** Whether the line is counted from the start of the input, and not of a piece of it. */
+  private final boolean isPlaced;
+
   /** Makes an error at a line, counted from 1, and in a field, or none if that is empty. */
   public TraceException(long line, String field, String problem) {
-    this(line, field, problem, false);
+    this(line, field, problem, false, false);
   }
 
-  private TraceException(long line, String field, String problem, boolean needsOption) {
+  private TraceException(
+      long line, String field, String problem, boolean needsOption, boolean isPlaced) {
     super("line " + line + ": " + (field.isEmpty() ? "" : "field '" + field + "' ") + problem);
     this.line = line;
     this.field = field;
     this.problem = problem;
     this.needsOption = needsOption;
+    this.isPlaced = isPlaced;
   }
 
   /** An error in the first line of a piece of the input, to be {@linkplain #movedBy moved}. */
@@ -32,11 +37,16 @@ public final class TraceException extends RuntimeException {
     String problem =
         "may be ordinary data. %s, and otherwise %s %s"
             .formatted(meaning.advice(meaning.usualName), meaning.option(), TraceOptions.NO_COLUMN);
-    return new TraceException(1, meaning.usualName, problem, true);
+    return new TraceException(1, meaning.usualName, problem, true, false);
+  }
+
+  /** An error at a line that is counted from the start of the input. */
+  static TraceException inWholeInput(long line, String problem) {
+    return new TraceException(line, "", problem, false, true);
   }
 
   TraceException movedBy(long lines) {
-    return new TraceException(line + lines, field, problem, needsOption);
+    return isPlaced ? this : new TraceException(line + lines, field, problem, needsOption, false);
   }
 
   /** Whether the line may be right, and can be read once an option says how. */

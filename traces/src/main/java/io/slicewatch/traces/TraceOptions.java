@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param zone the zone of times that give none, or null to refuse them
  * @param exactKeys whether a table's keys are taken as they are, even where they look damaged
  * @param keepsOrder true if even a file that is newest first is read first line first
+ * @param eventsIn the member of each object that holds its events, or null if it is one itself
+ * @param isDebezium true if each event is a {@link RowChange}
  */
 public record TraceOptions(
     String eventColumn,
@@ -25,7 +27,9 @@ public record TraceOptions(
     Times.@Nullable Unit timeUnit,
     @Nullable ZoneId zone,
     boolean exactKeys,
-    @Nullable Boolean keepsOrder) {
+    @Nullable Boolean keepsOrder,
+    @Nullable String eventsIn,
+    @Nullable Boolean isDebezium) {
   /** In place of a name, says that no member or column is the source, the tag or the mark. */
   public static final String NO_COLUMN = "none";
 
@@ -40,6 +44,36 @@ public record TraceOptions(
       Times.@Nullable Unit timeUnit,
       @Nullable ZoneId zone) {
     this(eventColumn, timeColumn, sourceColumn, null, null, timeUnit, zone, false, null);
+  }
+
+  /** Options for events that nothing wraps. */
+  public TraceOptions(
+      String eventColumn,
+      String timeColumn,
+      @Nullable String sourceColumn,
+      @Nullable String afterColumn,
+      @Nullable String lostColumn,
+      Times.@Nullable Unit timeUnit,
+      @Nullable ZoneId zone,
+      boolean exactKeys,
+      @Nullable Boolean keepsOrder) {
+    this(
+        eventColumn,
+        timeColumn,
+        sourceColumn,
+        afterColumn,
+        lostColumn,
+        timeUnit,
+        zone,
+        exactKeys,
+        keepsOrder,
+        null,
+        null);
+  }
+
+  /** Whether the input must go through an {@link Unwrapper}. */
+  public boolean wrapsEvents() {
+    return eventsIn != null || Boolean.TRUE.equals(isDebezium);
   }
 
   @Nullable String columnFor(Meaning meaning) {

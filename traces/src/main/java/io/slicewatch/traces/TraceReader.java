@@ -69,7 +69,8 @@ public final class TraceReader {
     this.guesses = guesses;
     this.ignored = new Ignored(guesses);
     try {
-      this.pieces = new Pieces(input.open(), declared, pieceBytes, false);
+      this.pieces =
+          new Pieces(Unwrapper.of(input.open(), declared.options()), declared, pieceBytes, false);
     } catch (IOException e) {
       throw explain(e);
     }

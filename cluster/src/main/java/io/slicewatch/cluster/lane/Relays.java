@@ -9,6 +9,7 @@ import io.slicewatch.wire.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Takes the posts that relay a log from outside, such as a Kafka partition.
@@ -23,6 +24,9 @@ final class Relays {
   private static final int LOG_ITSELF = -1;
   private static final int UNNAMED = 0;
   private static final int NAMED = 16;
+
+  /** A log whose producers sample says so for a while ahead, so that it makes few gaps. */
+  private static final long MOST_SAMPLED_AHEAD_NS = TimeUnit.MINUTES.toNanos(15);
 
   private final Draft draft;
   private final PostedSources sources;
@@ -103,7 +107,9 @@ final class Relays {
       // Those times are wrong, or the records are late. Any that is not late lies here.
       record(new Post.Loss(loss.reason(), loss.types(), 0, nowNs), source, promisedNs, nowNs);
     }
-    long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + Protocol.MAX_AHEAD_NS);
+    long aheadNs =
+        loss.reason() == Gap.Reason.SAMPLED ? MOST_SAMPLED_AHEAD_NS : Protocol.MAX_AHEAD_NS;
+    long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + aheadNs);
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
     // A repeat of a loss that starts at the last promise may come when that has passed its end.
     boolean isLate = untilNs <= promisedNs && loss.fromNs() > 0;

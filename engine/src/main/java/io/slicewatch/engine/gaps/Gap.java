@@ -50,11 +50,11 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
 
     /** One engine's own: it has given up a rule. */
     ABANDONED("sent events that a shard no longer checks against this rule"),
-
     /** No rule sees this one: see {@link Skews}. */
     SKEW("was far from the nodes' wall clocks"),
     /** Of one range, which started again with no state. It lasts from the beginning of time. */
-    FORGOTTEN("sent events that a shard has forgotten");
+    FORGOTTEN("sent events that a shard has forgotten"),
+    SAMPLED("relays events that may be sampled or dropped without notice");
 
     private final String phrase;
 

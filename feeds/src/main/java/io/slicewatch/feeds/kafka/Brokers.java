@@ -34,6 +34,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +150,17 @@ final class Brokers implements AutoCloseable {
 
   CompletableFuture<Topic> describe(String topic) {
     return requireNonNull(describe(Set.of(topic)).get(topic));
+  }
+
+  /** Describes a topic that the operator has named. */
+  Topic require(String topic) {
+    try {
+      return describe(topic).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof UnknownTopicOrPartitionException
+          ? new KafkaProblem("Kafka has no topic '" + topic + "'", true)
+          : e;
+    }
   }
 
   /** Asks for topics together. Each has its own answer. */
@@ -297,7 +309,7 @@ final class Brokers implements AutoCloseable {
         .join();
   }
 
-  private static <T> CompletableFuture<T> of(KafkaFuture<T> future) {
+  static <T> CompletableFuture<T> of(KafkaFuture<T> future) {
     return future.toCompletionStage().toCompletableFuture();
   }
 

@@ -11,25 +11,20 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,29 +43,10 @@ public final class KafkaRelay {
   private static final long CUT_OFF_NS = Duration.ofSeconds(5).toNanos();
   private static final long COMMIT_EVERY_NS = Duration.ofSeconds(2).toNanos();
 
-  /** What a user may change. A dead relay's partitions must move well within the source wait. */
-  private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "session.timeout.ms", "6000",
-          "heartbeat.interval.ms", "500",
-          "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
-          "metadata.max.age.ms", "5000",
-          "request.timeout.ms", "5000",
-          "fetch.max.wait.ms", "50",
-          "max.poll.records", "20000");
-
-  /** What counting each record once depends on. */
-  private static final Map<String, String> FIXED =
-      Map.of(
-          "isolation.level", "read_committed",
-          "enable.auto.commit", "false",
-          "auto.offset.reset", "none",
-          "allow.auto.create.topics", "false",
-          "group.protocol", "classic");
-
   /** A question about where a partition ends, and whether its topic is still the same. */
   private record Look(
       long askedNs,
+      long writtenUntilNs,
       Partition.Place fetched,
       CompletableFuture<Brokers.End> end,
       CompletableFuture<Brokers.Topic> topic,
@@ -99,6 +75,7 @@ public final class KafkaRelay {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ClusterTimes times;
   private final Starts starts;
+  private final HeartbeatTopics heartbeats;
   private final Map<TopicPartition, Assigned> assigned = new HashMap<>();
   private final RareWarning trouble = new RareWarning(LOG);
   private long lookedNs = System.nanoTime();
@@ -111,13 +88,15 @@ public final class KafkaRelay {
       Brokers brokers,
       KafkaConsumer<byte[], byte[]> consumer,
       ClusterTimes times,
-      Starts starts) {
+      Starts starts,
+      HeartbeatTopics heartbeats) {
     this.nodes = nodes;
     this.out = out;
     this.brokers = brokers;
     this.consumer = consumer;
     this.times = times;
     this.starts = starts;
+    this.heartbeats = heartbeats;
   }
 
   /**
@@ -129,58 +108,34 @@ public final class KafkaRelay {
   public static void run(
       KafkaSettings settings, Nodes nodes, Consumer<String> out, CompletableFuture<?> stop)
       throws InterruptedException {
-    Map<String, Object> reading = consumerSettings(settings);
-    try (Brokers brokers = new Brokers(settings.client())) {
-      settings.topics().forEach(topic -> requireTopic(brokers, topic));
+    Consumers consumers = new Consumers(settings.client());
+    RecordFormat format = settings.format();
+    RecordReader reader =
+        new RecordReader(
+            format,
+            format.registries().isEmpty()
+                ? null
+                : new SchemaRegistry(format.registries(), settings.client()));
+    try (Brokers brokers = new Brokers(settings.client());
+        HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader)) {
+      settings.topics().forEach(brokers::require);
+      List<TopicPartition> beating =
+          heartbeats.topics().stream()
+              .flatMap(topic -> brokers.require(topic).all().stream())
+              .toList();
+      if (!beating.isEmpty()) {
+        heartbeats.start(consumers.alone("latest"), beating);
+      }
       ClusterTimes times = ClusterTimes.start(nodes, null);
-      reading.put("group.id", settings.groupId().get());
-      try (KafkaConsumer<byte[], byte[]> consumer =
-          new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-        Starts starts = new Starts(settings, nodes, brokers, times);
-        starts.begin(
-            settings.topics().stream().map(topic -> requireTopic(brokers, topic)).toList());
-        new KafkaRelay(nodes, out, brokers, consumer, times, starts).run(settings.topics(), stop);
+      try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(settings.groupId().get())) {
+        Starts starts = new Starts(settings, nodes, brokers, times, consumers, reader);
+        starts.begin(settings.topics().stream().map(brokers::require).toList());
+        new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
+            .run(settings.topics(), stop);
       }
     } catch (KafkaException | CompletionException e) {
-      throw explain(e);
+      throw KafkaProblem.explain(e);
     }
-  }
-
-  private static Map<String, Object> consumerSettings(KafkaSettings settings) {
-    Map<String, Object> all = new HashMap<>(DEFAULTS);
-    all.putAll(settings.client());
-    FIXED.forEach((name, value) -> {
-      Object given = all.put(name, value);
-      if (given != null && !given.equals(value)) {
-        throw new KafkaProblem("Kafka's setting " + name + " must be " + value, true);
-      }
-    });
-    return all;
-  }
-
-  private static Brokers.Topic requireTopic(Brokers brokers, String topic) {
-    try {
-      return brokers.describe(topic).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof UnknownTopicOrPartitionException
-          ? new KafkaProblem("Kafka has no topic '" + topic + "'", true)
-          : e;
-    }
-  }
-
-  private static RuntimeException explain(RuntimeException thrown) {
-    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-    if (cause instanceof RetriableException) {
-      return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
-    } else if (cause instanceof KafkaException) {
-      String why =
-          Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
-              .map(Throwable::getMessage)
-              .filter(Objects::nonNull)
-              .collect(Collectors.joining(": "));
-      return new KafkaProblem("Kafka: " + why, true);
-    }
-    return cause instanceof RuntimeException other ? other : thrown;
   }
 
   /** A relay that is cut off from the cluster leaves its partitions to others until it is back. */
@@ -204,7 +159,13 @@ public final class KafkaRelay {
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       long nowNs = nowNs();
-      records.nextOffsets().forEach((id, next) -> opened(id).add(records.records(id), next, nowNs));
+      records
+          .nextOffsets()
+          .forEach((id, next) -> {
+            if (!opened(id).add(records.records(id), next, nowNs)) {
+              consumer.seek(id, opened(id).fetchedUntil().toSeek());
+            }
+          });
     } catch (OffsetOutOfRangeException e) {
       e.partitions().forEach(this::recover);
     }
@@ -281,6 +242,7 @@ public final class KafkaRelay {
         if (look.policy != null) {
           partition.follow(look.policy.join(), nowNs());
         }
+        partition.producersReached(look.writtenUntilNs);
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
@@ -288,7 +250,7 @@ public final class KafkaRelay {
     }
     if (!partition.advance()) {
       open(id);
-    } else if (partition.isFull()) {
+    } else if (partition.isFull() || partition.awaitsSchema()) {
       consumer.pause(Set.of(id));
     } else {
       consumer.resume(Set.of(id));
@@ -325,6 +287,7 @@ public final class KafkaRelay {
       return;
     }
     long askedNs = nowNs();
+    long writtenUntilNs = heartbeats.writtenUntilNs();
     Map<String, CompletableFuture<Brokers.Topic>> topics = new HashMap<>();
     brokers
         .describe(due.stream().map(TopicPartition::topic).collect(Collectors.toSet()))
@@ -341,7 +304,8 @@ public final class KafkaRelay {
               opened(id).needsPolicy()
                   ? policies.computeIfAbsent(id.topic(), this::policyOf)
                   : null;
-          entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic, policy);
+          entryOf(id).look =
+              new Look(askedNs, writtenUntilNs, opened(id).fetchedUntil(), checked, topic, policy);
         });
   }
 

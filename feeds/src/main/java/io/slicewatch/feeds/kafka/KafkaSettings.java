@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     and so nothing while it is idle
  * @param fresh whether the records from before a partition's first start make no gap
  * @param oneProducer whether a partition's records without a source happened in its order
+ * @param heartbeats the producers whose heartbeats are followed, each as TOPIC or TOPIC:KEY
  */
 public record KafkaSettings(
     List<String> topics,
@@ -33,4 +34,6 @@ public record KafkaSettings(
     Duration maxDelay,
     boolean followsRecords,
     boolean fresh,
-    boolean oneProducer) {}
+    boolean oneProducer,
+    RecordFormat format,
+    List<String> heartbeats) {}

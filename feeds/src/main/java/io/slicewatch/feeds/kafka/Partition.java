@@ -2,7 +2,9 @@ package io.slicewatch.feeds.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -15,9 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The records of one partition on their way to the cluster. Only the polling thread uses it. */
 final class Partition {
+  private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
+
   /** Records gather for this long, so that a trickle does not cost a request each. */
   private static final long GATHER_NS = MILLISECONDS.toNanos(50);
 
@@ -33,6 +39,13 @@ final class Partition {
       return new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), "");
     }
   }
+
+  /**
+   * How the partition's records are read.
+   *
+   * @param producers how many producers' heartbeats are followed
+   */
+  record Reading(RecordReader reader, RecentIds ids, int producers) {}
 
   private record Fetched(Place place, RelayBatch.Entry entry) {}
 
@@ -50,6 +63,12 @@ final class Partition {
   private final Deque<Fetched> fetched = new ArrayDeque<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private final Progress progress;
+  private final Reading reading;
+  private final RareWarning unreadable = new RareWarning(LOG);
+  private final RareWarning lacksId = new RareWarning(LOG);
+  private final RareWarning repeated = new RareWarning(LOG);
+  private final RareWarning snapshot = new RareWarning(LOG);
+  private @Nullable CompletableFuture<?> awaitedSchema;
   private long fetchedBytes;
   private long batchBytes = Relay.BATCH_BYTES;
   private Place fetchedUntil;
@@ -83,7 +102,9 @@ final class Partition {
       long errorNs,
       Relay relay,
       long position,
-      Bookmark kept) {
+      Bookmark kept,
+      Reading reading) {
+    this.reading = reading;
     this.topic = topic;
     this.policy = policy;
     this.log = log;
@@ -117,24 +138,69 @@ final class Partition {
     return fetchedBytes >= 2L * Relay.BATCH_BYTES;
   }
 
-  /** Takes a poll's records. A tombstone is no event. */
-  void add(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, long nowNs) {
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      byte[] value = record.value();
-      if (value != null) {
-        long timeNs = record.timestamp() > 0 ? MILLISECONDS.toNanos(record.timestamp()) : nowNs;
-        RelayBatch.Entry entry =
-            new RelayBatch.Entry(timeNs, value.length > MAX_VALUE_BYTES ? new byte[0] : value);
-        fetched.add(
-            new Fetched(new Place(record.offset(), record.leaderEpoch().orElse(-1)), entry));
-        fetchedBytes += RelayBatch.sizeOf(entry);
+  boolean awaitsSchema() {
+    return awaitedSchema != null && !awaitedSchema.isDone();
+  }
+
+  /**
+   * Takes a poll's records. A tombstone is no event.
+   *
+   * @return false if it took none, since a schema has to be fetched first
+   */
+  boolean add(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, long nowNs) {
+    List<ConsumerRecord<byte[], byte[]>> valued =
+        records.stream().filter(record -> record.value() != null).toList();
+    List<RecordReader.Content> contents = new ArrayList<>(valued.size());
+    try {
+      for (ConsumerRecord<byte[], byte[]> record : valued) {
+        contents.add(reading.reader.read(record));
       }
+    } catch (SchemaRegistry.Awaited awaited) {
+      awaitedSchema = awaited.answer;
+      return false;
+    }
+    for (int i = 0; i < valued.size(); i++) {
+      add(valued.get(i), contents.get(i), nowNs);
     }
     boolean hasHoles = next.offset() - fetchedUntil.offset > records.size();
     if (hasHoles && progress.isBehind(nowNs)) {
       holesUntil = next.offset();
     }
     fetchedUntil = new Place(next.offset(), next.leaderEpoch().orElse(-1));
+    return true;
+  }
+
+  private void add(
+      ConsumerRecord<byte[], byte[]> record, RecordReader.Content content, long nowNs) {
+    HashValue128 id = content.id();
+    if (content.problem() != null) {
+      unreadable.warn(nameOf(record) + " is a gap: " + content.problem());
+    } else if (id == null && reading.reader.format().dropsRepeats()) {
+      lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
+    } else if (id != null && reading.ids.isRepeat(id, record.offset())) {
+      repeated.warn(nameOf(record) + " repeats an earlier one, and does not count");
+      return;
+    }
+    if (content.followsLoss()) {
+      snapshot.warn(nameOf(record) + " is of a snapshot. The changes that led to it are a gap");
+      loseUntil(nowNs);
+    }
+    long timeNs = record.timestamp() > 0 ? MILLISECONDS.toNanos(record.timestamp()) : nowNs;
+    byte[] json = content.json();
+    RelayBatch.Entry entry =
+        new RelayBatch.Entry(timeNs, json.length > MAX_VALUE_BYTES ? new byte[0] : json);
+    fetched.add(new Fetched(new Place(record.offset(), record.leaderEpoch().orElse(-1)), entry));
+    fetchedBytes += RelayBatch.sizeOf(entry);
+  }
+
+  private String nameOf(ConsumerRecord<byte[], byte[]> record) {
+    return "the record at offset " + record.offset() + " of " + log.name();
+  }
+
+  /** Makes a gap from the last promise on, which covers any that has not been sent yet. */
+  private void loseUntil(long nowNs) {
+    losses.clear();
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
   }
 
   /**
@@ -142,7 +208,7 @@ final class Partition {
    */
   void lose(long untilOffset, long nowNs) {
     fetchedUntil = new Place(untilOffset, -1);
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+    loseUntil(nowNs);
   }
 
   /**
@@ -160,10 +226,16 @@ final class Partition {
   /** Takes the settings that a look has read, before that look itself. */
   void follow(Brokers.Policy newer, long nowNs) {
     if (hasUncheckedHoles() && (policy.mayBeCompacted() || newer.mayBeCompacted())) {
-      losses.clear();
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+      loseUntil(nowNs);
     }
     policy = newer;
+  }
+
+  /** Takes how far the heartbeats had got before a look was asked for, before that look itself. */
+  void producersReached(long writtenUntilNs) {
+    if (reading.producers > 0) {
+      progress.limitTo(writtenUntilNs + log.delayNs());
+    }
   }
 
   /**
@@ -253,7 +325,10 @@ final class Partition {
             ? fetched.getFirst().place
             : checkedUntil;
     long readUntilNs = progress.readUntilNs(next.offset);
-    boolean followsRecords = Boolean.TRUE.equals(log.followsRecords());
+    boolean followsRecords = Boolean.TRUE.equals(log.followsRecords()) && reading.producers == 0;
+    // One producer's records say nothing of how far another has got.
+    long vouchedNs =
+        followsRecords ? lookedNs : reading.producers > 1 ? 0 : progress.writableNs(next.offset);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
@@ -261,8 +336,7 @@ final class Partition {
             next.offset,
             errorNs,
             followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
-            Math.max(
-                0, (followsRecords ? lookedNs : progress.writableNs(next.offset)) - log.delayNs()),
+            Math.max(0, vouchedNs - log.delayNs()),
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack());

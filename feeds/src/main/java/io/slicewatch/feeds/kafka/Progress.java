@@ -43,6 +43,7 @@ final class Progress {
   private long caughtUpNs;
 
   private long latestNs;
+  private long mostNs = Long.MAX_VALUE;
   private long answeredNs;
   private long graceUntilNs;
   private long lastEnd = -1;
@@ -64,6 +65,11 @@ final class Progress {
   Bookmark bookmark(int recordEpoch) {
     return new Bookmark(
         recordEpoch, epoch, answeredNs == 0 ? hadLostLeader : heldForNs(answeredNs) > 0);
+  }
+
+  /** Has the next looks count as if they had been asked for no later than this. */
+  void limitTo(long timeNs) {
+    mostNs = timeNs;
   }
 
   /**
@@ -93,7 +99,7 @@ final class Progress {
       if (unreached.size() == MOST_LOOKS) {
         unreached.removeLast();
       }
-      unreached.add(new Look(askedNs, latestNs, end.offset()));
+      unreached.add(new Look(askedNs, Math.min(latestNs, mostNs), end.offset()));
     }
   }
 
@@ -140,6 +146,6 @@ final class Progress {
    * that were kept out write what they held one after another, so only watched records do.
    */
   long writableNs(long offset) {
-    return offset >= watchedFrom ? latestNs : 0;
+    return offset >= watchedFrom ? Math.min(latestNs, mostNs) : 0;
   }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -49,11 +50,21 @@ final class Starts {
   private final Nodes nodes;
   private final Brokers brokers;
   private final ClusterTimes times;
+  private final Consumers consumers;
+  private final RecordReader reader;
   private final long errorNs;
   private final Map<String, Brokers.Topic> registered = new ConcurrentHashMap<>();
   private final Set<Uuid> deleted = new HashSet<>();
 
-  Starts(KafkaSettings settings, Nodes nodes, Brokers brokers, ClusterTimes times) {
+  Starts(
+      KafkaSettings settings,
+      Nodes nodes,
+      Brokers brokers,
+      ClusterTimes times,
+      Consumers consumers,
+      RecordReader reader) {
+    this.consumers = consumers;
+    this.reader = reader;
     this.settings = settings;
     this.nodes = nodes;
     this.brokers = brokers;
@@ -108,7 +119,7 @@ final class Starts {
    */
   private long agreeOnStart(Brokers.Topic topic, long proposedMs, Relay relay) {
     RelayedLog log = logOf(topic, topic.name());
-    long startMs = ask(log, relay).position();
+    long startMs = relay.ask(log).position();
     if (startMs != RelayBatch.NO_POSITION) {
       return startMs;
     }
@@ -151,7 +162,7 @@ final class Starts {
 
   private boolean isKnown(Brokers.Topic topic, TopicPartition id) {
     Relay relay = new Relay(nodes.forLog(id.partition()));
-    return ask(logOf(topic, id), relay).position() != RelayBatch.NO_POSITION;
+    return relay.ask(logOf(topic, id)).position() != RelayBatch.NO_POSITION;
   }
 
   private RelayBatch.Loss untilNow() {
@@ -168,8 +179,7 @@ final class Starts {
     List<RelayBatch.Loss> losses = new ArrayList<>();
     if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
       // A writer whose records are followed may have been any time behind.
-      long fromNs =
-          settings.followsRecords() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
+      long fromNs = followsProducers() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
       LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
     } else {
@@ -188,12 +198,18 @@ final class Starts {
     Brokers.Topic topic = brokers.describe(id.topic()).join();
     register(topic);
     RelayedLog log = logOf(topic, id);
-    RelayBatch.Receipt kept = ask(log, relay);
+    RelayBatch.Receipt kept = relay.ask(log);
     if (kept.position() == RelayBatch.NO_POSITION) {
       throw new UnknownTopicOrPartitionException("its topic has no such partition");
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
     brokers.connectTo(topic.copiesOf(id));
+    RecentIds ids = new RecentIds(settings.format().idWindow());
+    if (settings.format().dropsRepeats() && kept.position() > 0) {
+      try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
+        ids.recall(consumer, id, kept.position(), reader);
+      }
+    }
     return new Partition(
         topic,
         brokers.policy(id.topic()),
@@ -201,7 +217,8 @@ final class Starts {
         errorNs,
         relay,
         kept.position(),
-        Bookmark.unpack(kept.bookmark()));
+        Bookmark.unpack(kept.bookmark()),
+        new Partition.Reading(reader, ids, settings.heartbeats().size()));
   }
 
   /**
@@ -234,17 +251,13 @@ final class Starts {
   /** Says something of a log at whatever position it has, and leaves it there. */
   private void tell(RelayedLog log, List<RelayBatch.Loss> losses, boolean closes, Relay relay) {
     long position = RelayBatch.NO_POSITION;
-    for (RelayBatch.Receipt kept = ask(log, relay); kept.position() != position; ) {
+    for (RelayBatch.Receipt kept = relay.ask(log); kept.position() != position; ) {
       position = kept.position();
       RelayBatch.Header header =
           new RelayBatch.Header(
               log, position, position, errorNs, 0, 0, losses, closes, kept.bookmark());
       kept = relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
     }
-  }
-
-  private RelayBatch.Receipt ask(RelayedLog log, Relay relay) {
-    return send(log, RelayBatch.NO_POSITION, List.of(), relay);
   }
 
   /** Sends a batch without records or a promise. */
@@ -270,7 +283,11 @@ final class Starts {
         null,
         settings.oneProducer(),
         null,
-        settings.followsRecords());
+        followsProducers());
+  }
+
+  private boolean followsProducers() {
+    return settings.followsRecords() || !settings.heartbeats().isEmpty();
   }
 
   private long nowNs() {

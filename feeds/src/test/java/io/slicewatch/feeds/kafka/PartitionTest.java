@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.Nodes;
@@ -96,6 +97,19 @@ class PartitionTest implements Nodes {
     }
   }
 
+  @Test
+  void withHeartbeatsItPromisesOnlyAsFarAsTheyHadGot() throws InterruptedException {
+    for (long writtenUntilNs : new long[] {0, NOW_NS / 2, 2 * NOW_NS}) {
+      Partition partition = open(true, 2);
+      partition.producersReached(writtenUntilNs);
+      look(partition);
+      advanceUntil(partition, partition::isWatched);
+
+      assertThat(taken.getLast().header().promiseNs()).isEqualTo(Math.min(writtenUntilNs, NOW_NS));
+      assertThat(taken.getLast().header().mostImpliedNs()).isZero();
+    }
+  }
+
   private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
     fetch(partition, 5, 10);
     look(partition);
@@ -109,16 +123,25 @@ class PartitionTest implements Nodes {
   }
 
   private Partition open(boolean followsRecords) {
+    return open(followsRecords, 0);
+  }
+
+  private Partition open(boolean followsRecords, int producers) {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log =
         new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords);
-    return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE);
+    RecordReader reader =
+        new RecordReader(new RecordFormat(List.of(), false, false, null, 0), null);
+    Partition.Reading reading = new Partition.Reading(reader, new RecentIds(0), producers);
+    return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE, reading);
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {
     List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (int size : sizes) {
-      records.add(new ConsumerRecord<>("pay", 0, records.size(), new byte[0], new byte[size]));
+      records.add(
+          new ConsumerRecord<>(
+              "pay", 0, records.size(), new byte[0], " ".repeat(size).getBytes(UTF_8)));
     }
     partition.add(records, new OffsetAndMetadata(next, Optional.of(7), ""), NOW_NS);
   }

@@ -10,6 +10,7 @@ import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TypeReading;
+import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.EventSchema;
@@ -82,15 +83,40 @@ final class RelayedEvents {
       indexOf(rules.present.getOrDefault(type, EventSchema.of(type)));
     }
     List<RelayBatch.Entry> records = batch.records();
+    List<RelayBatch.Entry> all = new ArrayList<>(records.size());
     for (int i = 0; i < records.size(); i++) {
-      long timeNs = read(i, records.get(i));
-      if (i >= records.size() - RECORDS_THAT_PROMISE) {
-        backlogNs = Math.min(backlogNs, progressNs(timeNs, records.get(i).timeNs()));
+      for (RelayBatch.Entry entry : unwrap(i, records.get(i))) {
+        all.add(entry);
+        long timeNs = read(i, entry);
+        if (i >= records.size() - RECORDS_THAT_PROMISE) {
+          backlogNs = Math.min(backlogNs, progressNs(timeNs, entry.timeNs()));
+        }
       }
     }
     if (layout != null) {
-      rules.outspelt.forEach(others -> loseOutspelt(records, Declarations.of(others, layout)));
+      rules.outspelt.forEach(others -> loseOutspelt(all, Declarations.of(others, layout)));
     }
+  }
+
+  /** Gives the events that a record wraps, or else itself. One that is wrong becomes a gap. */
+  private List<RelayBatch.Entry> unwrap(int number, RelayBatch.Entry record) {
+    TraceOptions layout = log.layout();
+    if (layout == null || !layout.wrapsEvents()) {
+      return List.of(record);
+    }
+    try {
+      return Unwrapper.eventsOf(record.value(), layout).stream()
+          .map(event -> new RelayBatch.Entry(record.timeNs(), event))
+          .toList();
+    } catch (TraceException wrong) {
+      complain(number, withoutLine(wrong));
+      unread.add(List.of(), record.timeNs(), true);
+      return List.of();
+    }
+  }
+
+  private static String withoutLine(TraceException wrong) {
+    return String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
   }
 
   /**
@@ -129,7 +155,7 @@ final class RelayedEvents {
     try {
       decoder.decode(entry.value(), entry.timeNs());
     } catch (TraceException wrong) {
-      String why = String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
+      String why = withoutLine(wrong);
       if (wrong.needsOption()) {
         // The log keeps its position, so a command that is given the option loses nothing.
         throw HttpFailure.badRequest(log.name() + ": " + why);

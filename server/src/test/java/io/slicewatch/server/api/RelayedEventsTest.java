@@ -47,6 +47,25 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aRecordMayWrapSeveralEventsAndIsAGapIfItLacksThatMember() {
+    TraceOptions layout =
+        new TraceOptions("event", "time", null, null, null, null, null, false, null, "all", null);
+    RelayedLog log = new RelayedLog("topic", 1, null, layout, SECOND, null, null);
+    String two = "{\"all\":[%1$s,%1$s]}".formatted(new String(record("New", 1).value(), UTF_8));
+
+    Post post =
+        read(
+            log,
+            List.of(),
+            List.of(new RelayBatch.Entry(at(1), two.getBytes(UTF_8)), record("New", 9)),
+            0,
+            0);
+
+    assertThat(post.parts().getFirst().lines()).extracting(Post.Line::number).containsExactly(0, 0);
+    assertThat(relayOf(post).losses()).singleElement().matches(loss -> loss.untilNs() == at(9));
+  }
+
+  @Test
   void twoBadRecordsAreNoGapBetweenThem() {
     Post post = read(List.of(), List.of(bad(10), record("New", 15), bad(20)));
 

@@ -73,7 +73,9 @@ public record RelayBatch(Header header, List<Entry> records) {
     /** The log had no room for them. */
     OVERFLOW,
     /** The log's host went down. */
-    DIED
+    DIED,
+    /** Their producers leave records out without a word. Only such a loss may end in the future. */
+    SAMPLED
   }
 
   /**

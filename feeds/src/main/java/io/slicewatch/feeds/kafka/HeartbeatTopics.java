@@ -1,0 +1,125 @@
+package io.slicewatch.feeds.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.Events;
+import io.slicewatch.traces.RecordDecoder;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the producers' heartbeats. Every command reads them all, on a thread of its own. */
+final class HeartbeatTopics implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatTopics.class);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final long WARN_AFTER_NS = Duration.ofSeconds(10).toNanos();
+
+  private static final class Producer {
+    final ProducerProgress progress;
+    final RareWarning stopped = new RareWarning(LOG);
+    long movedNs = System.nanoTime();
+
+    Producer(long delayNs) {
+      progress = new ProducerProgress(delayNs);
+    }
+  }
+
+  private final Map<String, Producer> producers = new HashMap<>();
+  private final RecordReader reader;
+  private final Declarations layout;
+  private final long delayNs;
+  private final RareWarning untimed = new RareWarning(LOG);
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  HeartbeatTopics(KafkaSettings settings, RecordReader reader) {
+    this.reader = reader;
+    this.layout = new Declarations(List.of(), settings.layout());
+    this.delayNs = settings.maxDelay().toNanos();
+    settings.heartbeats().forEach(name -> producers.put(name, new Producer(delayNs)));
+  }
+
+  /** The topics to read. A producer is named as TOPIC or TOPIC:KEY. */
+  List<String> topics() {
+    return producers.keySet().stream().map(name -> name.split(":", 2)[0]).distinct().toList();
+  }
+
+  /** Takes over a consumer that starts at the partitions' ends. */
+  void start(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("heartbeats")
+        .uncaughtExceptionHandler((_, failure) -> ended.completeExceptionally(failure))
+        .start(() -> {
+          try (consumer) {
+            consumer.assign(partitions);
+            while (!ended.isDone()) {
+              consumer.poll(POLL).forEach(this::take);
+              producers.forEach(this::warnIfStopped);
+            }
+          }
+        });
+  }
+
+  private void take(ConsumerRecord<byte[], byte[]> record) {
+    String key = record.key() == null ? "" : new String(record.key(), UTF_8);
+    for (String name : List.of(record.topic(), record.topic() + ":" + key)) {
+      Producer producer = producers.get(name);
+      if (producer == null || record.value() == null) {
+        continue;
+      }
+      long timeNs = RecordDecoder.timeOf(layout, reader.readOrWait(record).json());
+      if (timeNs == Events.ABSENT
+          || timeNs > MILLISECONDS.toNanos(record.timestamp()) + Protocol.MAX_AHEAD_NS) {
+        untimed.warn(
+            ("the heartbeat at offset %d of %s-%d does not count: it must be laid out like the"
+                    + " events, with a time that is not in the future")
+                .formatted(record.offset(), record.topic(), record.partition()));
+        continue;
+      }
+      long beforeNs = producer.progress.writtenUntilNs();
+      producer.progress.heard(timeNs, System.nanoTime());
+      if (producer.progress.writtenUntilNs() > beforeNs) {
+        producer.movedNs = System.nanoTime();
+      }
+    }
+  }
+
+  private void warnIfStopped(String name, Producer producer) {
+    if (System.nanoTime() - producer.movedNs > delayNs + WARN_AFTER_NS) {
+      producer.stopped.warn(
+          "rules wait for the heartbeats of "
+              + name
+              + ", which have stopped, or come less often than once in --max-delay");
+    }
+  }
+
+  /**
+   * The time up to which every producer's records are in their partitions. It is {@link
+   * Long#MAX_VALUE} if none is followed.
+   */
+  long writtenUntilNs() {
+    if (ended.isDone()) {
+      ended.join();
+    }
+    return producers.values().stream()
+        .mapToLong(producer -> producer.progress.writtenUntilNs())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
+  public void close() {
+    ended.cancel(false);
+  }
+}

@@ -1,0 +1,165 @@
+package io.slicewatch.feeds.otlp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.logs.v1.LogRecord;
+import io.opentelemetry.proto.logs.v1.LogsData;
+import io.opentelemetry.proto.logs.v1.ResourceLogs;
+import io.opentelemetry.proto.resource.v1.Resource;
+import io.opentelemetry.proto.trace.v1.ResourceSpans;
+import io.opentelemetry.proto.trace.v1.Span;
+import io.opentelemetry.proto.trace.v1.Status;
+import io.opentelemetry.proto.trace.v1.TracesData;
+import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.wire.Protocol;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads the records of one export request. */
+final class ExportReader {
+  static final String SOURCE = "slicewatch.source";
+  static final String SEQUENCE = "slicewatch.sequence";
+
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final long MAX_SEQUENCE = 1L << 60;
+  private static final int MAX_TYPE_CHARS = 4096;
+
+  private final boolean isJson;
+  private final long arrivedNs;
+  private final List<OtlpRecord> records = new ArrayList<>();
+  private final Map<HashValue128, Integer> copies = new HashMap<>();
+  private long resourceHash;
+  private JsonNode service = JSON.nullNode();
+
+  ExportReader(boolean isJson, long arrivedNs) {
+    this.isJson = isJson;
+    this.arrivedNs = arrivedNs;
+  }
+
+  List<OtlpRecord> logs(byte[] body) throws IOException {
+    for (ResourceLogs logs : parse(body, LogsData.newBuilder()).getResourceLogsList()) {
+      enter(logs.getResource());
+      logs.getScopeLogsList().forEach(scope -> scope.getLogRecordsList().forEach(this::addLog));
+    }
+    return records;
+  }
+
+  List<OtlpRecord> spans(byte[] body) throws IOException {
+    for (ResourceSpans spans : parse(body, TracesData.newBuilder()).getResourceSpansList()) {
+      enter(spans.getResource());
+      spans.getScopeSpansList().forEach(scope -> scope.getSpansList().forEach(this::addSpan));
+    }
+    return records;
+  }
+
+  private <T extends Message.Builder> T parse(byte[] body, T builder) throws IOException {
+    if (isJson) {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+      JsonFormat.parser().ignoringUnknownFields().merge(text, builder);
+    } else {
+      builder.mergeFrom(body);
+    }
+    return builder;
+  }
+
+  private void enter(Resource resource) {
+    resourceHash = Hashing.komihash5_0().hashBytesToLong(resource.toByteArray());
+    service =
+        members(resource.getAttributesList()).optional("service.name").orElse(JSON.nullNode());
+  }
+
+  private void addLog(LogRecord log) {
+    ObjectNode event = members(log.getAttributesList());
+    event.set("@body", json(log.getBody())).put("@severity", log.getSeverityNumberValue());
+    String type =
+        log.getEventName().isEmpty()
+            ? event.path("event.name").asString("log")
+            : log.getEventName();
+    long timeNs =
+        log.getTimeUnixNano() != 0 ? log.getTimeUnixNano() : log.getObservedTimeUnixNano();
+    add(log, type, timeNs, log.getTraceId(), event);
+  }
+
+  private void addSpan(Span span) {
+    ObjectNode event = members(span.getAttributesList());
+    event.put("@duration_ns", span.getEndTimeUnixNano() - span.getStartTimeUnixNano());
+    event.put("@failed", span.getStatus().getCode() == Status.StatusCode.STATUS_CODE_ERROR);
+    add(span, span.getName(), span.getEndTimeUnixNano(), span.getTraceId(), event);
+  }
+
+  private void add(Message sent, String name, long timeNs, ByteString traceId, ObjectNode event) {
+    String type = name.substring(0, Math.min(name.length(), MAX_TYPE_CHARS));
+    event.put(OtlpRecord.TYPE, type).set("@service", service);
+    event.put(OtlpRecord.LAYOUT.timeColumn(), timeNs);
+    if (!traceId.isEmpty()) {
+      // OTLP's JSON has IDs in hex, which Protobuf's parser has taken for Base64.
+      byte[] id = traceId.toByteArray();
+      String hex = isJson ? Base64.getEncoder().encodeToString(id) : HexFormat.of().formatHex(id);
+      event.putIfAbsent("trace", JSON.stringNode(hex));
+    }
+    String sender = event.path(SOURCE).asString("");
+    long sequence = event.hasNonNull(SEQUENCE) ? event.path(SEQUENCE).asLong(-1) : -1;
+    boolean isNumbered =
+        !sender.isEmpty()
+            && sender.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES
+            && sequence >= 0
+            && sequence < MAX_SEQUENCE;
+    byte[] json = ExactJson.MAPPER.writeValueAsBytes(event);
+    RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
+    OtlpRecord record =
+        new OtlpRecord(type, entry, idOf(sent), isNumbered ? sender : null, sequence);
+    if (timeNs <= 0) {
+      records.add(record.asGap("it has no time"));
+    } else {
+      records.add(json.length > OtlpRecord.MAX_BYTES ? record.asGap("it is over 256 KiB") : record);
+    }
+  }
+
+  /** Two records that are alike in one request are two events. */
+  private HashValue128 idOf(Message sent) {
+    HashValue128 hash =
+        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
+    int copy = copies.merge(hash, 1, Integer::sum);
+    return new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
+  }
+
+  private static ObjectNode members(List<KeyValue> attributes) {
+    ObjectNode object = JSON.objectNode();
+    attributes.forEach(attribute -> object.set(attribute.getKey(), json(attribute.getValue())));
+    return object;
+  }
+
+  private static JsonNode json(AnyValue value) {
+    return switch (value.getValueCase()) {
+      case STRING_VALUE -> JSON.stringNode(value.getStringValue());
+      case BOOL_VALUE -> JSON.booleanNode(value.getBoolValue());
+      case INT_VALUE -> JSON.numberNode(value.getIntValue());
+      case DOUBLE_VALUE -> JSON.numberNode(value.getDoubleValue());
+      case KVLIST_VALUE -> members(value.getKvlistValue().getValuesList());
+      case ARRAY_VALUE ->
+          JSON.arrayNode()
+              .addAll(
+                  value.getArrayValue().getValuesList().stream().map(ExportReader::json).toList());
+      case BYTES_VALUE ->
+          JSON.stringNode(Base64.getEncoder().encodeToString(value.getBytesValue().toByteArray()));
+      default -> JSON.nullNode();
+    };
+  }
+}

@@ -1,0 +1,244 @@
+package io.slicewatch.feeds.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.trace.v1.Span;
+import io.slicewatch.traces.ExactJson;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Records from Avro's and Protobuf's own writers, with a stand-in for a registry's HTTP API. */
+@Timeout(60)
+class RecordReaderTest {
+  private static final String MONEY =
+      """
+      {"type":"record","name":"Money","fields":[
+        {"name":"amount","type":{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}}]}\
+      """;
+  private static final String PAYMENT =
+      """
+      {"type":"record","name":"Payment","fields":[
+        {"name":"id","type":["null","string"]},
+        {"name":"time","type":{"type":"long","logicalType":"timestamp-micros"}},
+        {"name":"state","type":{"type":"enum","name":"State","symbols":["HELD","PAID"]}},
+        {"name":"parts","type":{"type":"array","items":"Money"}},
+        {"name":"tags","type":{"type":"map","values":"double"}}]}\
+      """;
+
+  private final HttpServer server;
+  private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
+  private final AtomicInteger outages = new AtomicInteger();
+
+  RecordReaderTest() throws IOException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+    server.start();
+    answers.put("/schemas/ids/1", Map.of("schema", PAYMENT, "references", reference("Money")));
+    answers.put("/subjects/Money/versions/3", Map.of("schema", MONEY));
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void avroIsPlainJsonOnceTheRegistryIsBack() throws IOException {
+    outages.set(2);
+    RecordReader reader = reader("a:b", false, null);
+    ConsumerRecord<byte[], byte[]> record = record(null, payment());
+
+    assertThatThrownBy(() -> reader.read(record)).isInstanceOf(SchemaRegistry.Awaited.class);
+    assertThat(json(reader.readOrWait(record)))
+        .isEqualTo(
+            "{'id':'é1','time':'2027-01-04T10:00:00.000001Z','state':'PAID','parts':[{'amount':2.58}],'tags':{'fee':0.1}}");
+  }
+
+  @Test
+  void protobufFindsANestedMessageAndKeepsDefaultValues() {
+    String imported = KeyValue.getDescriptor().getFile().getName();
+    answers.put("/schemas/ids/2", Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."));
+    answers.put(
+        "/schemas/ids/2?format=serialized",
+        Map.of("schema", serialized(Span.getDescriptor()), "references", reference(imported)));
+    answers.put(
+        "/subjects/" + imported.replace("/", "%2F") + "/versions/3?format=serialized",
+        Map.of("schema", serialized(KeyValue.getDescriptor())));
+    byte[] indexes = {
+      4,
+      (byte) (2 * Span.getDescriptor().getIndex()),
+      (byte) (2 * Span.Event.getDescriptor().getIndex())
+    };
+    Span.Event event =
+        Span.Event.newBuilder()
+            .setTimeUnixNano(7)
+            .addAttributes(KeyValue.newBuilder().setKey("k"))
+            .build();
+
+    assertThat(
+            json(
+                reader("a:b", false, null)
+                    .readOrWait(record(null, framed(2, indexes, event.toByteArray())))))
+        .contains(
+            "'time_unix_nano':'7'", "'attributes':[{'key':'k'", "'dropped_attributes_count':0");
+  }
+
+  @Test
+  void aDamagedRecordOrAnUnknownSchemaIsAGapThatSaysWhy() throws IOException {
+    RecordReader reader = reader("a:b", false, null);
+    byte[] whole = payment();
+    assertThat(reader.readOrWait(record(null, framed(9))).problem())
+        .contains("schema 9", "no such schema");
+    for (int length = 5; length < whole.length + 3; length++) {
+      RecordReader.Content content = reader.readOrWait(record(null, Arrays.copyOf(whole, length)));
+      assertThat(content.problem() == null).isEqualTo(length == whole.length);
+    }
+    Random random = new Random(1);
+    for (int i = 0; i < 5000; i++) {
+      byte[] damaged = whole.clone();
+      random.ints(3, 5, whole.length).forEach(at -> damaged[at] = (byte) random.nextInt());
+      RecordReader.Content content = reader.readOrWait(record(null, damaged));
+      assertThat(content.json().length == 0).isEqualTo(content.problem() != null);
+    }
+  }
+
+  @Test
+  void aWrongPasswordStopsTheCommandAndAMissingRegistryIsNamed() throws IOException {
+    ConsumerRecord<byte[], byte[]> record = record(null, payment());
+
+    assertThatThrownBy(() -> reader("a:c", false, null).readOrWait(record))
+        .hasCauseInstanceOf(KafkaProblem.class)
+        .hasMessageContaining("basic.auth.user.info");
+    RecordReader without =
+        new RecordReader(new RecordFormat(List.of(), false, false, null, 0), null);
+    assertThat(without.readOrWait(record).problem()).contains("--schema-registry");
+  }
+
+  @Test
+  void theTopicKeyAndHeadersBecomeMembers() throws IOException {
+    RecordReader reader = reader("a:b", true, "@header.ce_id");
+    ConsumerRecord<byte[], byte[]> record = record("007".getBytes(UTF_8), utf8("{'n':1.10}"));
+    record.headers().add("ce_id", utf8("e1")).add("empty", null);
+
+    assertThat(json(reader.readOrWait(record)))
+        .isEqualTo("{'n':1.10,'@topic':'pay','@key':'007','@header':{'ce_id':'e1','empty':null}}");
+    assertThat(reader.readOrWait(record).id()).isNotNull();
+    assertThat(json(reader.readOrWait(record(utf8("{'id':4}"), utf8("{}")))))
+        .contains("'@key':{'id':4}");
+    assertThat(json(reader.readOrWait(record(payment(), utf8("{}")))))
+        .contains("'@key':{'id':'é1'");
+  }
+
+  @Test
+  void aRepeatIsKnownByItsIdWithinTheWindow() {
+    RecordReader reader = reader("a:b", false, "meta.id");
+    RecentIds ids = new RecentIds(10);
+
+    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':42}}"), 0)).isFalse();
+    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':'042'}}"), 1)).isFalse();
+    assertThat(ids.isRepeat(idOf(reader, "{'meta.id':'42','try':2}"), 10)).isTrue();
+    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':'042'}}"), 12)).isFalse();
+    for (String none : List.of("{}", "{'meta':{'id':null}}", "{'meta':{'id':''}}")) {
+      assertThat(reader.readOrWait(record(null, utf8(none))).id()).isNull();
+    }
+  }
+
+  private static HashValue128 idOf(RecordReader reader, String json) {
+    return requireNonNull(reader.readOrWait(record(null, utf8(json))).id());
+  }
+
+  private static byte[] payment() throws IOException {
+    Schema.Parser parser = new Schema.Parser();
+    parser.parse(MONEY);
+    Schema schema = parser.parse(PAYMENT);
+    String json =
+        """
+        {"id":{"string":"é1"},"time":1799056800000001,"state":"PAID","parts":[{"amount":"\\u0001\\u0002"}],"tags":{"fee":0.1}}\
+        """;
+    Object payment =
+        new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new GenericDatumWriter<>(schema)
+        .write(payment, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    return framed(1, bytes.toByteArray());
+  }
+
+  private static byte[] framed(int id, byte[]... parts) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(ByteBuffer.allocate(5).putInt(1, id).array());
+    Arrays.stream(parts).forEach(bytes::writeBytes);
+    return bytes.toByteArray();
+  }
+
+  private static String serialized(Descriptor message) {
+    return Base64.getEncoder().encodeToString(message.getFile().toProto().toByteArray());
+  }
+
+  private static List<Map<String, Object>> reference(String name) {
+    return List.of(Map.of("name", name, "subject", name, "version", 3));
+  }
+
+  private RecordReader reader(String userInfo, boolean addsMetadata, @Nullable String id) {
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
+    return new RecordReader(
+        new RecordFormat(urls, false, addsMetadata, id, 10),
+        new SchemaRegistry(urls, Map.of("basic.auth.user.info", userInfo)));
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    Map<String, Object> known = answers.get(exchange.getRequestURI().toString());
+    int status = known != null ? 200 : 404;
+    if (outages.getAndDecrement() > 0) {
+      status = 503;
+    } else if (!"Basic YTpi".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+      status = 401;
+    }
+    exchange.sendResponseHeaders(status, 0);
+    ExactJson.MAPPER.writeValue(
+        exchange.getResponseBody(), status == 200 ? known : Map.of("error_code", status * 100 + 3));
+    exchange.close();
+  }
+
+  private static ConsumerRecord<byte[], byte[]> record(byte @Nullable [] key, byte[] value) {
+    return new ConsumerRecord<>("pay", 0, 0, key, value);
+  }
+
+  private static byte[] utf8(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static String json(RecordReader.Content content) {
+    assertThat(content.problem()).isNull();
+    return new String(content.json(), UTF_8).replace('"', '\'');
+  }
+}
