@@ -7,13 +7,13 @@ A connector that was down for 10 s then gave 20 false violations in 20 ([W17](bu
 
 ## Options
 
-Only the last two were built.
+The last two were built first, and [heartbeats](#heartbeats) later.
 
 | Option | Why not |
 |---|---|
 | Detect more faults | [V9](bugs/V9-kafka-promises-too-much.md) did that twelve times. No broker can tell a producer that is down from an idle one |
 | A default of 2 minutes, Kafka's `delivery.timeout.ms` | Alerts would be two minutes late with no word of why, and a connector can be down for longer |
-| Follow each named producer | It needs the list of producers, and a way to retire one. Records are decoded on the nodes, so the lane would have to keep a promise for each. It is what shared partitions need for prompt alerts, and is not built |
+| Follow each named producer | It needs the list of producers, and a way to retire one. Records are decoded on the nodes, so the lane would have to keep a promise for each. |
 | Heartbeats in a topic of their own | Kafka orders nothing across partitions, so a heartbeat can overtake a record that is being retried |
 | **The operator states the delay** | Chosen. It fits any topic |
 | **Follow the times in each partition's records** | Chosen, as `--progress records`, for partitions with one writer |
@@ -28,3 +28,19 @@ are followed, only a `time` member counts, and not one that is over 1 s after th
 ## Cost
 
 A promise comes from the earliest of a batch's last 64 records, so that one wrong clock cannot make it. So alerts wait for up to two heartbeats.
+
+## Heartbeats
+
+Following the records needs a heartbeat in every partition. Debezium writes a topic for each table, so it could do that only with all tables routed to one partition. `--heartbeats` reads them from a topic of their own after all.
+Before each look at the partitions' ends, the command notes how far every producer has got, and the look promises no more. The producers are listed, since a command that learned them would forget a dead one at its restart.
+
+A heartbeat can overtake a record. These ways to allow for that were weighed, and only the last was built:
+
+| A heartbeat counts | Fails when |
+|---|---|
+| Less the delay | A connector catches up. It covers minutes in a second, so 50 ms of overtaking is many seconds of its time |
+| Once the delay has passed since it arrived | The producer died just after it, with the record unsent |
+| **Once heartbeats have followed it for the delay, with no break and no step back in time** | A running producer holds one partition's record for longer than the operator said |
+
+Debezium's own heartbeats carry the connector's clock, which runs on while it is behind. They have no envelope, so they do not count, and the command says so.
+With several producers, a backlog's records promise nothing, since they say nothing of the others.

@@ -11,6 +11,8 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | These are all the cluster's files | `rules apply --prune` | The rules in the team's other files go, with their instances |
 | The topic has only these types | `kafka --types` | Nothing waits for the others, which gives false violations |
 | Each partition has one writer, which sends heartbeats | `kafka --progress records` | Rules stand still on an idle partition, and one producer speaks for another that is down |
+| These are all the producers, and each sends heartbeats | `kafka --heartbeats` | Rules stand still for one that sends none, and nothing waits for one that is left out |
+| Every sender numbers its records | `otlp --numbered` | A record that is dropped before it has a number gives a false violation |
 | One producer writes each partition | `kafka --one-producer` | Two producers gave 81 false violations in 200 cases |
 | The disk may be an old copy | `node vouch --restored` | A needless gap |
 | Times are in this zone | `--zone` | They shift by hours |

@@ -204,7 +204,7 @@ final class KafkaCommand implements Callable<Integer> {
         new TraceOptions(
             eventColumn,
             timeColumn,
-            sourceColumn,
+            sourceColumn == null && isDebezium ? "source.name" : sourceColumn,
             afterColumn,
             lostColumn,
             timeUnit,

@@ -3,6 +3,10 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import tools.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -57,6 +61,9 @@ class KafkaTest {
 
       event sign_in(user: key) event buy(user: key)
       rule signed_in per user { expect buy only after sign_in within 1m }
+
+      event refund from "refunds"(payment: key from "@key")
+      rule refunded per payment { expect refund at most once in any 1h }
       """;
   private static final int COUNTERS = 3;
 
@@ -76,7 +83,7 @@ class KafkaTest {
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
       Map<String, Integer> partitions =
-          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1, "visits", 1);
+          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1, "visits", 1, "refunds", 1);
       List<NewTopic> topics = new ArrayList<>();
       partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
       admin.createTopics(topics).all().get();
@@ -301,6 +308,35 @@ class KafkaTest {
     Processes.Ended ended = Processes.run(commandWith("absent", "lend"), "");
     assertThat(ended.status()).isEqualTo(2);
     assertThat(ended.err()).contains("--max-delay", "--progress records");
+  }
+
+  @Test
+  void avroWaitsForItsRegistryAndItsRepeatsAreDropped() throws IOException {
+    String schema = "{'type':'record','name':'Refund','fields':[{'name':'id','type':'string'}]}";
+    AtomicBoolean isUp = new AtomicBoolean();
+    HttpServer registry =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/schemas/ids/1", exchange -> {
+          exchange.sendResponseHeaders(isUp.get() ? 200 : 503, 0);
+          JsonMapper.shared().writeValue(exchange.getResponseBody(), Map.of("schema", schema.replace('\'', '"')));
+          exchange.close();
+        });
+    registry.start();
+    try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+      String url = "--schema-registry=http://127.0.0.1:" + registry.getAddress().getPort();
+      Process relay = ready(commandWith("refunds", "refund", "--max-delay=4s", url, "--event-column=@topic", "--id-column=id"));
+      for (String keyAndId : List.of("repeated:a", "repeated:a", "twice:b", "twice:c")) {
+        String[] parts = keyAndId.split(":", 2);
+        // A zero, the schema's ID, and a string of one byte.
+        var _ = producer.send(new ProducerRecord<>("refunds", parts[0], "\0\0\0\0\1\2" + parts[1]));
+      }
+      children.awaitOutput(relay, "waiting for the schema registry");
+      isUp.set(true);
+
+      assertThat(eventually(() -> brief(verdictsOf("refunded")), all -> !all.isEmpty())).containsExactly("violation twice");
+      Children.kill(relay);
+    } finally {
+      registry.stop(0);
+    }
   }
 
   @Test

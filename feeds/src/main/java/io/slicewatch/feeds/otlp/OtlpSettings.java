@@ -28,12 +28,18 @@ public record OtlpSettings(
   private static final long RECEIVER = 1;
   private static final long SENDER = 2;
 
+  /** A receiver holds rules for a sender that it has not met yet only in its own lane. */
+  private static final String HOME = "otlp";
+
   RelayedLog receiverLog() {
-    return new RelayedLog(
-        name, RECEIVER, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, false);
+    return log(name, RECEIVER);
   }
 
   RelayedLog logOf(String sender) {
-    return new RelayedLog(sender, SENDER, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, true);
+    return log(sender, SENDER);
+  }
+
+  private RelayedLog log(String source, long incarnation) {
+    return new RelayedLog(source, incarnation, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, incarnation == SENDER, HOME, null);
   }
 }

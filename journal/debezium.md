@@ -1,0 +1,27 @@
+# Debezium's changes, and other wrapped events
+
+## The problem
+
+With a real Debezium, an envelope needed four options, a delete was a gap for its whole type, a `numeric` was Base64, and a restart of the connector counted changes twice. Files of envelopes, and CloudTrail's, were refused with wrong advice.
+
+## Decisions
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| A change's type | Its table. An event's `if` picks the operation | `holds.insert` and so on, with which "any change" needs three events |
+| Its time | The database's, from `source` | The envelope's `ts_ms`, which is the connector's, and is wrong by as long as that was down |
+| A delete's fields | `row` is `after`, or else `before` | Two spellings of each key |
+| A row of a snapshot | A type of its own, and a gap | An insert. Every old row would start a deadline. And a connector takes a new snapshot when it has lost its place, and so has missed changes |
+| Repeats | Dropped by default | An ID column, which Debezium does not have |
+| The order in a partition | The connector's | None. Two quick changes of one row would race |
+
+A change's identity is all of `source` but the members that describe the connector, with its operation and rows. Listing the members that make a position would need a list for each database, and one that was missed would drop real changes.
+The position alone is not enough either: an update of a primary key is a delete and an insert at one position.
+
+Wrapped events in a file go through a filter that writes them as lines (`Unwrapper`). It runs on one thread, with a general parser. Teaching the parallel scanner about envelopes would be faster, and would put rare cases in its hottest loop.
+The format is not guessed, since an event may well have one member or an `op`. The error names the option.
+
+## Test
+
+`DebeziumTest` runs Postgres, Debezium 3.7 in Kafka Connect, a broker, three nodes and both commands. It crashes the database, and kills the connector, a node, both commands and the broker, between holds and their captures.
+The topic of verdicts must have exactly the four planted violations. The connector sends its changes again, to a command that has restarted meanwhile.

@@ -1,0 +1,31 @@
+# OTLP
+
+## The problem
+
+Many services already send logs and spans through OpenTelemetry, and its exporters got 404. But such a feed is incomplete by design: SDKs sample, drop records when a queue is full, and lose what they hold when they die. Taken as complete, it would make each lost capture a false violation.
+
+## A receiver of its own
+
+Routes on the nodes would need no further process. But exporters take one address, so a node's loss would need a load balancer. Retries would reach other nodes, which could not recognize them, and every node would load Protobuf.
+The command relays like a Kafka partition, so positions, promises and gaps are those that exist already.
+
+## Saying that anything may be missing
+
+| Option | Why, or why not |
+|---|---|
+| A gap with each batch | Five gaps a second, and each is a verdict for each rule |
+| A source that never promises | One open gap. But rules first stall for the source wait, `status` shows a fault, and every suspect is kept for the source's return |
+| **A gap that reaches 10 minutes ahead, and is renewed** | Chosen. It has the new cause `sampled`. The engine needed nothing else, since it already knows which failures a gap cannot avert |
+
+## Repeats
+
+A gap allows for missing events, and not for extra ones. An exporter that gets no answer sends its request again, and one charge would then break `at most once`, the very kind of rule that stays conclusive here.
+So the receiver remembers a hash of each record. The cluster keeps only the latest time that it has relayed, in the same write as the records. A successor passes over anything that is no later, which the gap covers. That can lose a true violation around a restart, and cannot make a false one.
+
+## Numbers
+
+A numbered sender is a relayed log whose position is its next number. So the receiver keeps nothing, a retry is refused by the position, and a hole is a gap from the sender's last promise.
+
+`service.instance.id` would have saved an attribute. But it often outlives a process, whose successor's records would pass for repeats. If a name is used again all the same, a record that is later than any so far shows that, and is a gap.
+
+**What failed.** At first each sender's log had a lane by its name. The test's first events were then late: the receiver held only its own lane back, and the sender's had moved on. All OTLP sources now share one lane, which bounds their rate.
