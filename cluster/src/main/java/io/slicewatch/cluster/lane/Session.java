@@ -31,6 +31,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
   private List<String> nodes;
+  private String zone = "";
   private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
@@ -94,6 +95,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   @Override
   public boolean canWait() {
     return true;
+  }
+
+  /** The emitter's zone, or empty. */
+  String zone() {
+    return zone;
   }
 
   private void data(DataFrame frame, byte[] bytes) {
@@ -160,7 +166,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
       case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
-      case Request.StandsBy where -> lane.standbys().heard(client, where.address());
+      case Request.StandsBy where -> {
+        zone = where.zone();
+        lane.standbys().heard(client, where.address());
+      }
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

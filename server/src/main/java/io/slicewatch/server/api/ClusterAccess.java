@@ -39,6 +39,9 @@ public final class ClusterAccess {
   private record DatedView(Reply.NodeView view, long askedNs) {}
 
   private final NodeRuntime runtime;
+  private final RecentAnswer<StatusReport> status =
+      new RecentAnswer<>(
+          System::nanoTime, () -> StatusReport.of(Survey.take(this, _ -> true), node()));
   private final Supplier<@Nullable ClusterMap> maps;
   private final long startedNs = System.nanoTime();
   private volatile boolean isStarting = true;
@@ -47,6 +50,12 @@ public final class ClusterAccess {
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;
     this.maps = maps;
+  }
+
+  /** The whole cluster's status, which in a large one may be some seconds old. */
+  StatusReport status() {
+    ClusterMap map = maps.get();
+    return status.get(map == null ? 0 : map.members().size());
   }
 
   /** This node's ID. */

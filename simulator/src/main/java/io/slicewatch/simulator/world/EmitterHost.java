@@ -90,6 +90,11 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
+  public String zone() {
+    return "zone-" + host.id() % 3;
+  }
+
+  @Override
   public long monotonicNs() {
     return host.monotonicNs();
   }
