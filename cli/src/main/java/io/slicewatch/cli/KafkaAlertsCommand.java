@@ -65,12 +65,13 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     Optional.ofNullable(team).ifPresent(name -> filter.put("team", name));
     Map<String, String> settings = kafka.settings();
     ClusterClient client = cluster.client();
-    StringBuilder usualGroup = new StringBuilder("slicewatch-alerts-" + client.clusterId());
+    String clusterId = client.clusterId();
+    StringBuilder usualGroup = new StringBuilder("slicewatch-alerts-" + clusterId);
     filter.forEach((kind, name) -> usualGroup.append('-').append(kind).append('-').append(name));
     try (VerdictTopic target =
         new VerdictTopic(
             topic, Objects.requireNonNullElse(group, usualGroup.toString()), settings)) {
-      cursor = target.cursor().orElse(0);
+      cursor = target.cursor(clusterId);
       Terminal.println("ready: writing verdicts to " + topic + ", from cursor " + cursor);
       new VerdictFeed(client, cursor, filter, true).follow(page -> write(page, target));
       return 0;
@@ -93,7 +94,7 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     if (page.next() != cursor
         || !lines.isEmpty()
         || System.nanoTime() - savedNs > RENEW_EVERY.toNanos()) {
-      target.write(lines, page.next());
+      target.write(lines, page.cluster(), page.next());
       cursor = page.next();
       savedNs = System.nanoTime();
     }

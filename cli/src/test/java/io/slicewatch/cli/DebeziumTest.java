@@ -70,10 +70,11 @@ class DebeziumTest {
       Children.kill(relay);
       Children.kill(writer);
       relay = startRelay();
-      var _ = startWriter();
+      writer = startWriter();
       var _ = startConnector();
       awaitExpected(verdicts);
       assertThat(children.outputOf(relay)).contains("repeats an earlier one");
+      assertThat(children.outputOf(writer)).containsPattern("from cursor [1-9]");
 
       settleHolds("broker", "\\! kill -9 " + kafka.first().pid());
       kafka.restartFirst();

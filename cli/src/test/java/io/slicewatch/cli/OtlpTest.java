@@ -36,13 +36,17 @@ import tools.jackson.databind.JsonNode;
 @Timeout(240)
 @SuppressWarnings("NullAway.Init")
 class OtlpTest {
-  private static final String RULES =
+  private static final String SAMPLED_RULES =
       """
       event charge from "POST /charge"(order: key from "order.id")
       event receipt(order: key from "order.id")
       rule sampled_once per order { expect charge at most once in any 1h }
       rule sampled_receipt per order { expect charge followed by receipt within 1s }
-
+      event elsewhere(order: key from "order.id")
+      rule sampled_never per order { state start { on elsewhere fail "taken from a span" } }
+      """;
+  private static final String RULES =
+      """
       event hold(hold: key) event capture(hold: key)
       rule numbered per hold { expect hold followed by capture within 1s }
       """;
@@ -72,6 +76,8 @@ class OtlpTest {
   void withoutNumbersOnlyWhatNoMissingEventCouldAvertIsAViolation() throws Exception {
     String[] options = {"--types=charge,receipt", "--port=" + port};
     Process receiver = receiver(options);
+    client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), false, false);
+    post(chargeAsJson("unlisted").replace("POST /charge", "elsewhere"));
     String retried = chargeAsJson("retried");
     post(retried);
     post(retried);

@@ -35,7 +35,7 @@ public final class RowChange {
             : value;
     if (!(payload instanceof ObjectNode object
         && object.path("source") instanceof ObjectNode origin
-        && origin.path("ts_ms").canConvertToLong()
+        && origin.path("ts_ms").asLong(0) > 0
         && object.path("op").isString())) {
       throw new IllegalArgumentException(
           "this is not a change in Debezium's envelope, which has 'op' and 'source.ts_ms'");
@@ -93,7 +93,7 @@ public final class RowChange {
   }
 
   private Instant time() {
-    return source.path("ts_us").canConvertToLong()
+    return source.path("ts_us").asLong(0) > 0
         ? Instant.EPOCH.plus(source.path("ts_us").asLong(), ChronoUnit.MICROS)
         : Instant.ofEpochMilli(source.path("ts_ms").asLong());
   }

@@ -24,7 +24,7 @@ class WrappedEventsTest {
   private static final String PINGED =
       " 2027-01-04T10:00:00.000000001Z ping(123456789012345678901234)";
   private static final String SOURCE =
-      "'source':{'table':'holds','ts_ms':1799056800000,'ts_us':1799056800000007}";
+      "'source':{'table':'holds','ts_ms':1799056800000,'ts_us':'1799056800000007'}";
   private static final String DELETE = "{'before':{'id':1},'after':null,'op':'d'," + SOURCE + "}";
   private static final String INSERT =
       "{'schema':{'fields':[{'field':'after','fields':[{'field':'sum','parameters':{'scale':'2'},"

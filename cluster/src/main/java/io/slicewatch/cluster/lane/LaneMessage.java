@@ -83,8 +83,9 @@ public interface LaneMessage extends Message {
    * All that still counts of the entries before that offset, if all time until then is a gap.
    *
    * @param untilNs no event in those entries is later
+   * @param sampledUntilNs by type, until when its events may be missing without notice
    */
-  record OpenGaps(int lane, long untilNs, List<Gap> gaps) implements LaneMessage {}
+  record OpenGaps(int lane, long untilNs, List<Gap> gaps, Map<String, Long> sampledUntilNs) implements LaneMessage {}
 
   /** Answered with {@link Past}. */
   record AskPast() implements LaneMessage {}

@@ -64,6 +64,11 @@ final class Posts {
     this.relays = new Relays(draft, sources, intake);
   }
 
+  /** See {@link Relays#sampledUntilNs()}. */
+  Map<String, Long> sampledUntilNs() {
+    return relays.sampledUntilNs();
+  }
+
   /**
    * Gives the answer, which must wait for the next commit.
    *

@@ -2,6 +2,8 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.TreeMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
@@ -31,6 +33,12 @@ final class Relays {
   private final Draft draft;
   private final PostedSources sources;
   private final Intake intake;
+
+  /**
+   * The gaps for sampling that this primary has logged, with their ends. Each batch of such a log
+   * repeats its gap, so that a new primary learns of it.
+   */
+  private final Map<Post.Loss, Long> samplings = new HashMap<>();
 
   Relays(Draft draft, PostedSources sources, Intake intake) {
     this.draft = draft;
@@ -102,6 +110,12 @@ final class Relays {
 
   /** A loss cannot be earlier than the log has promised, unless it is of records that are old. */
   private void record(Post.Loss loss, Source source, long promisedNs, long nowNs) {
+    if (samplings.containsKey(loss)) {
+      return;
+    } else if (loss.reason() == Gap.Reason.SAMPLED) {
+      samplings.values().removeIf(endNs -> endNs < promisedNs);
+      samplings.put(loss, Math.min(loss.untilNs(), nowNs + MOST_SAMPLED_AHEAD_NS));
+    }
     boolean isAhead = loss.fromNs() > nowNs + Protocol.MAX_AHEAD_NS;
     if (isAhead || (loss.isGuess() && loss.untilNs() <= promisedNs)) {
       // Those times are wrong, or the records are late. Any that is not late lies here.
@@ -120,7 +134,14 @@ final class Relays {
     }
   }
 
-  private static long earliestNs(Post post, Post.Relay relay) {
+  /** By type, until when its events are known to be sampled. That may lie in the future. */
+  Map<String, Long> sampledUntilNs() {
+    Map<String, Long> byType = new TreeMap<>();
+    samplings.forEach((loss, endNs) -> loss.types().forEach(type -> byType.merge(type, endNs, Math::max)));
+    return byType;
+  }
+
+  private long earliestNs(Post post, Post.Relay relay) {
     long earliestNs = Long.MAX_VALUE;
     for (Post.Part part : post.parts()) {
       long errorNs = requireNonNull(part.ownTimes()).errorNs();
@@ -129,7 +150,7 @@ final class Relays {
       }
     }
     for (Post.Loss loss : relay.losses()) {
-      earliestNs = Math.min(earliestNs, loss.fromNs());
+      earliestNs = samplings.containsKey(loss) ? earliestNs : Math.min(earliestNs, loss.fromNs());
     }
     return earliestNs;
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.List;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.Engine;
@@ -56,6 +57,11 @@ final class EmptyStart {
     engine.apply(new GapNotice.Stretch(0, forgotten, untilNs), rules);
     for (LaneMessage.OpenGaps answer : answers.values()) {
       answer.gaps().forEach(gap -> engine.apply(new GapNotice.Opened(0, gap), rules));
+      new TreeMap<>(answer.sampledUntilNs()).forEach((type, endNs) -> {
+        long gapId = home.context.random().nextLong(1, Long.MAX_VALUE);
+        Gap sampled = new Gap(gapId, Gap.SEVERAL_SOURCES, List.of(type), 0, Gap.Reason.SAMPLED);
+        engine.apply(new GapNotice.Stretch(0, sampled, endNs), rules);
+      });
     }
     return new Part(engine, offsets);
   }

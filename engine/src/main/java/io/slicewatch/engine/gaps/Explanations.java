@@ -23,8 +23,9 @@ final class Explanations {
     if (gaps.isEmpty()) {
       return "events that a gap may have held could change this verdict";
     }
+    Stretch first = gaps.getFirst();
     String others = gaps.size() == 1 ? "" : " Other gaps bear on it too.";
-    return what(gaps.getFirst()) + ". " + remedy(gaps.getFirst()) + "." + others;
+    return what(first) + ". " + remedy(first) + "." + others;
   }
 
   /** The reason of a verdict that withdraws a violation. */

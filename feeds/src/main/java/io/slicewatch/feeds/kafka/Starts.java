@@ -283,7 +283,7 @@ final class Starts {
         null,
         settings.oneProducer(),
         null,
-        followsProducers());
+        followsProducers(), null);
   }
 
   private boolean followsProducers() {

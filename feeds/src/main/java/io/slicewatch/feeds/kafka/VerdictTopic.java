@@ -57,28 +57,29 @@ public final class VerdictTopic implements AutoCloseable {
     }
   }
 
-  /** The cursor before which every verdict has been written, if Kafka has one. */
-  public OptionalLong cursor() {
+  /** The cursor before which every verdict of a cluster has been written, or 0. */
+  public long cursor(String clusterId) {
     try {
       OffsetAndMetadata kept =
           Brokers.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
               .join()
               .get(first);
-      if (kept != null && !kept.metadata().matches("[0-9]{1,18}")) {
+      String note = kept == null ? clusterId + " 0" : kept.metadata();
+      if (!note.matches("\\S+ [0-9]{1,18}")) {
         throw new KafkaProblem("the group '" + group + "' is a consumer's. Name another", true);
       }
-      return kept == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(kept.metadata()));
+      return note.startsWith(clusterId + " ") ? Long.parseLong(note.substring(clusterId.length() + 1)) : 0;
     } catch (CompletionException e) {
       throw KafkaProblem.explain(e);
     }
   }
 
   /** Writes verdicts and then the cursor after them, through any outage of Kafka's. */
-  public void write(List<String> verdicts, long cursor) {
+  public void write(List<String> verdicts, String clusterId, long cursor) {
     while (true) {
       try {
         send(verdicts);
-        OffsetAndMetadata note = new OffsetAndMetadata(0, Long.toString(cursor));
+        OffsetAndMetadata note = new OffsetAndMetadata(0, clusterId + " " + cursor);
         Brokers.of(admin.alterConsumerGroupOffsets(group, Map.of(first, note)).all()).join();
         return;
       } catch (KafkaException | CompletionException e) {

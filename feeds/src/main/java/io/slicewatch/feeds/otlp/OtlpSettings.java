@@ -40,6 +40,6 @@ public record OtlpSettings(
   }
 
   private RelayedLog log(String source, long incarnation) {
-    return new RelayedLog(source, incarnation, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, incarnation == SENDER, HOME, null);
+    return new RelayedLog(source, incarnation, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, incarnation == SENDER, HOME, null, true);
   }
 }

@@ -43,6 +43,9 @@ final class ReceiverLog {
   private long position;
   private long gapUntilNs;
 
+  /** Every batch repeats the latest stretch, and a lane logs that once in each of its terms. */
+  private List<RelayBatch.Loss> losses = List.of();
+
   /** Waits for the cluster to say where the last receiver of this name stopped. */
   ReceiverLog(OtlpSettings settings, Relay relay, LongSupplier clock) {
     this.settings = settings;
@@ -104,12 +107,11 @@ final class ReceiverLog {
   }
 
   private boolean send(List<OtlpRecord> records, long promiseNs) {
-    List<RelayBatch.Loss> losses = new ArrayList<>();
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
       long fromNs = Math.min(nowNs, gapUntilNs);
       gapUntilNs = nowNs + STRETCH_NS;
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.SAMPLED, fromNs, gapUntilNs));
+      losses = List.of(new RelayBatch.Loss(RelayBatch.Cause.SAMPLED, fromNs, gapUntilNs));
     }
     long next = position + records.size() + ThreadLocalRandom.current().nextInt(LONGEST_STRIDE);
     RelayBatch.Header header =

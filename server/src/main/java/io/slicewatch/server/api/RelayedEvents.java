@@ -72,7 +72,7 @@ final class RelayedEvents {
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
     errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
-    List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
+    List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
     unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
     decoder = new RecordDecoder(declared, names);
@@ -94,8 +94,18 @@ final class RelayedEvents {
       }
     }
     if (layout != null) {
-      rules.outspelt.forEach(others -> loseOutspelt(all, Declarations.of(others, layout)));
+      rules.outspelt.forEach(others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
     }
+  }
+
+  private List<TypeReading> readable(List<TypeReading> types) {
+    return Boolean.TRUE.equals(log.hasOnlyItsTypes())
+        ? types.stream().filter(each -> listedTypes().contains(each.type().name())).toList()
+        : types;
+  }
+
+  private List<String> listedTypes() {
+    return Objects.requireNonNullElse(log.types(), List.of());
   }
 
   /** Gives the events that a record wraps, or else itself. One that is wrong becomes a gap. */
@@ -210,7 +220,11 @@ final class RelayedEvents {
 
   private void ignore() {
     ignored++;
-    undeclared.nameFor(decoder.lastSpelling(), true);
+    if (Boolean.TRUE.equals(log.hasOnlyItsTypes())) {
+      listedTypes().forEach(type -> undeclared.nameFor(type, true));
+    } else {
+      undeclared.nameFor(decoder.lastSpelling(), true);
+    }
   }
 
   private List<Post.Line> linesOf(String source) {
@@ -253,7 +267,8 @@ final class RelayedEvents {
     }
     for (RelayBatch.Loss loss : header.losses()) {
       Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
-      losses.add(new Post.Loss(reason, List.of(), loss.fromNs(), loss.untilNs()));
+      List<String> types = reason == Gap.Reason.SAMPLED ? listedTypes() : List.of();
+      losses.add(new Post.Loss(reason, types, loss.fromNs(), loss.untilNs()));
     }
     if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {
       undeclared.addUnknown();

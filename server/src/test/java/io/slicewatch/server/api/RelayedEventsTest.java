@@ -127,7 +127,7 @@ class RelayedEventsTest {
   /** The record is written long after its time, as by a connector that catches up. */
   private static long promiseOfFollowed(String json) {
     RelayedLog log =
-        new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, 0, null, null, null, true);
+        new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, 0, null, null, null, true, null);
     RelayBatch.Entry entry = new RelayBatch.Entry(at(50), json.getBytes(UTF_8));
     Post post = read(log, List.of(), List.of(entry), 0, 0);
     return requireNonNull(post.parts().getFirst().ownTimes()).promiseNs();

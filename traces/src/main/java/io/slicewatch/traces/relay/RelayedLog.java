@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param home logs with the same one share a lane. It must never change. Null stands for its name
  * @param followsRecords true if its writer may be any time behind, so that only the times that its
  *     records give show how far that has got, and not those at which they were written
+ * @param hasOnlyItsTypes true if a record of any other type is ignored, even if that is declared
  */
 public record RelayedLog(
     String name,
@@ -30,7 +31,7 @@ public record RelayedLog(
     @Nullable String host,
     @Nullable Boolean oneProducer,
     @Nullable String home,
-    @Nullable Boolean followsRecords) {
+    @Nullable Boolean followsRecords, @Nullable Boolean hasOnlyItsTypes) {
   /** A log whose lane goes by its name. */
   public RelayedLog(
       String name,
@@ -40,7 +41,7 @@ public record RelayedLog(
       long delayNs,
       @Nullable String host,
       @Nullable Boolean oneProducer) {
-    this(name, incarnation, types, layout, delayNs, host, oneProducer, null, null);
+    this(name, incarnation, types, layout, delayNs, host, oneProducer, null, null, null);
   }
 
   /** JSON can spell half of a character, which the cluster could not store and find again. */
