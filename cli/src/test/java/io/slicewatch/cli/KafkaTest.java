@@ -4,10 +4,9 @@ import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import tools.jackson.databind.json.JsonMapper;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The kafka command, a broker and nodes, as real processes. Each test has types of its own. */
 @Timeout(240)
@@ -83,7 +83,8 @@ class KafkaTest {
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
       Map<String, Integer> partitions =
-          Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1, "visits", 1, "refunds", 1);
+          Map.of(
+              "pay", COUNTERS + 1, "cases", 1, "loans", 1, "orders", 1, "visits", 1, "refunds", 1);
       List<NewTopic> topics = new ArrayList<>();
       partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
       admin.createTopics(topics).all().get();
@@ -315,15 +316,29 @@ class KafkaTest {
     String schema = "{'type':'record','name':'Refund','fields':[{'name':'id','type':'string'}]}";
     AtomicBoolean isUp = new AtomicBoolean();
     HttpServer registry =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/schemas/ids/1", exchange -> {
-          exchange.sendResponseHeaders(isUp.get() ? 200 : 503, 0);
-          JsonMapper.shared().writeValue(exchange.getResponseBody(), Map.of("schema", schema.replace('\'', '"')));
-          exchange.close();
-        });
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/schemas/ids/1",
+            exchange -> {
+              exchange.sendResponseHeaders(isUp.get() ? 200 : 503, 0);
+              JsonMapper.shared()
+                  .writeValue(
+                      exchange.getResponseBody(), Map.of("schema", schema.replace('\'', '"')));
+              exchange.close();
+            });
     registry.start();
     try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
       String url = "--schema-registry=http://127.0.0.1:" + registry.getAddress().getPort();
-      Process relay = ready(commandWith("refunds", "refund", "--max-delay=4s", url, "--event-column=@topic", "--id-column=id"));
+      Process relay =
+          ready(
+              commandWith(
+                  "refunds",
+                  "refund",
+                  "--max-delay=4s",
+                  url,
+                  "--event-column=@topic",
+                  "--id-column=id"));
       for (String keyAndId : List.of("repeated:a", "repeated:a", "twice:b", "twice:c")) {
         String[] parts = keyAndId.split(":", 2);
         // A zero, the schema's ID, and a string of one byte.
@@ -332,7 +347,8 @@ class KafkaTest {
       children.awaitOutput(relay, "waiting for the schema registry");
       isUp.set(true);
 
-      assertThat(eventually(() -> brief(verdictsOf("refunded")), all -> !all.isEmpty())).containsExactly("violation twice");
+      assertThat(eventually(() -> brief(verdictsOf("refunded")), all -> !all.isEmpty()))
+          .containsExactly("violation twice");
       Children.kill(relay);
     } finally {
       registry.stop(0);

@@ -76,7 +76,7 @@ class OtlpTest {
   void withoutNumbersOnlyWhatNoMissingEventCouldAvertIsAViolation() throws Exception {
     String[] options = {"--types=charge,receipt", "--port=" + port};
     Process receiver = receiver(options);
-    client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), false, false);
+    client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), true, false);
     post(chargeAsJson("unlisted").replace("POST /charge", "elsewhere"));
     String retried = chargeAsJson("retried");
     post(retried);

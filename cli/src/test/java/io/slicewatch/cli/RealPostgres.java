@@ -44,7 +44,10 @@ final class RealPostgres implements AutoCloseable {
             Stream.ofNullable(new File("/usr/lib/postgresql").listFiles())
                 .flatMap(Stream::of)
                 .map(version -> version.toPath().resolve("bin")))
-        .filter(folder -> Stream.of("initdb", "pg_ctl", "psql").map(folder::resolve).allMatch(Files::isExecutable))
+        .filter(folder ->
+            Stream.of("initdb", "pg_ctl", "psql")
+                .map(folder::resolve)
+                .allMatch(Files::isExecutable))
         .max(Comparator.naturalOrder());
   }
 

@@ -2,6 +2,10 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.rules.RuleSet;
+import java.util.Set;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -106,6 +110,34 @@ class RestoredNodeTest extends ClusterScenario {
     assertThat(subscriber.verdicts())
         .filteredOn(v -> v.suspect() && v.rule().name().equals("settled"))
         .hasSize(CASES);
+  }
+
+  /** The feed's receiver repeats its gap in each batch, as the otlp command does. */
+  @Test
+  void soDoesTheGapOfASampledFeed() {
+    long untilNs = source.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
+    relayEverySecond(new Post.Loss(Gap.Reason.SAMPLED, List.of("capture"), 0, untilNs));
+    loseAndRestore(() -> {});
+    vouch();
+
+    emit("hold", "new");
+    emit("bad", "new");
+    run(20_000);
+
+    assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("good new"));
+    assertThat(subscriber.verdicts())
+        .filteredOn(v -> v.suspect() && v.rule().name().equals("settled"))
+        .hasSize(CASES);
+  }
+
+  private void relayEverySecond(Post.Loss loss) {
+    Post.OwnTimes times = new Post.OwnTimes(0, source.clusterTimeNs(), false, loss.types());
+    Post batch = new Post(
+        List.of(RuleSet.compile(RULES).event("capture")),
+        List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
+        new byte[0], null, new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
+    operator.ask(PostDesk.address(restored.id()), new PostDesk.Submit(batch, false, false, 0, 0), _ -> {});
+    world.schedule(Duration.ofSeconds(1).toNanos(), () -> relayEverySecond(loss));
   }
 
   @Test

@@ -85,7 +85,8 @@ public interface LaneMessage extends Message {
    * @param untilNs no event in those entries is later
    * @param sampledUntilNs by type, until when its events may be missing without notice
    */
-  record OpenGaps(int lane, long untilNs, List<Gap> gaps, Map<String, Long> sampledUntilNs) implements LaneMessage {}
+  record OpenGaps(int lane, long untilNs, List<Gap> gaps, Map<String, Long> sampledUntilNs)
+      implements LaneMessage {}
 
   /** Answered with {@link Past}. */
   record AskPast() implements LaneMessage {}

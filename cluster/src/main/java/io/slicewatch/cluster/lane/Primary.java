@@ -252,7 +252,8 @@ final class Primary implements ClientListener {
     rollback.subscribed(fromOffset);
     if (!rollback.isFilling()) {
       long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
-      LaneMessage answer = new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps(), posts.sampledUntilNs());
+      LaneMessage answer =
+          new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps(), posts.sampledUntilNs());
       afterCommit(() -> context.send(copy, answer));
     }
   }

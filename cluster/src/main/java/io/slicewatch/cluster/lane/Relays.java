@@ -2,15 +2,15 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
-import java.util.TreeMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -137,7 +137,8 @@ final class Relays {
   /** By type, until when its events are known to be sampled. That may lie in the future. */
   Map<String, Long> sampledUntilNs() {
     Map<String, Long> byType = new TreeMap<>();
-    samplings.forEach((loss, endNs) -> loss.types().forEach(type -> byType.merge(type, endNs, Math::max)));
+    samplings.forEach(
+        (loss, endNs) -> loss.types().forEach(type -> byType.merge(type, endNs, Math::max)));
     return byType;
   }
 

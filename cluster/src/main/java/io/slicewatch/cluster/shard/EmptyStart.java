@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.List;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.Engine;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +57,12 @@ final class EmptyStart {
     engine.apply(new GapNotice.Stretch(0, forgotten, untilNs), rules);
     for (LaneMessage.OpenGaps answer : answers.values()) {
       answer.gaps().forEach(gap -> engine.apply(new GapNotice.Opened(0, gap), rules));
-      new TreeMap<>(answer.sampledUntilNs()).forEach((type, endNs) -> {
-        long gapId = home.context.random().nextLong(1, Long.MAX_VALUE);
-        Gap sampled = new Gap(gapId, Gap.SEVERAL_SOURCES, List.of(type), 0, Gap.Reason.SAMPLED);
-        engine.apply(new GapNotice.Stretch(0, sampled, endNs), rules);
-      });
+      new TreeMap<>(answer.sampledUntilNs())
+          .forEach((type, endNs) -> {
+            long gapId = home.context.random().nextLong(1, Long.MAX_VALUE);
+            Gap sampled = new Gap(gapId, Gap.SEVERAL_SOURCES, List.of(type), 0, Gap.Reason.SAMPLED);
+            engine.apply(new GapNotice.Stretch(0, sampled, endNs), rules);
+          });
     }
     return new Part(engine, offsets);
   }

@@ -239,7 +239,16 @@ final class ClientRelay {
     List<String> types =
         Stream.concat(header.events().stream(), folder.markedTypes().stream()).distinct().toList();
     return new RelayedLog(
-        header.source(), incarnation, types, null, 0, SourceHost.OF_PROCESS, null, home, null, null);
+        header.source(),
+        incarnation,
+        types,
+        null,
+        0,
+        SourceHost.OF_PROCESS,
+        null,
+        home,
+        null,
+        null);
   }
 
   /** Returns whether the cluster is at the batch's end. */

@@ -283,7 +283,8 @@ final class Starts {
         null,
         settings.oneProducer(),
         null,
-        followsProducers(), null);
+        followsProducers(),
+        null);
   }
 
   private boolean followsProducers() {

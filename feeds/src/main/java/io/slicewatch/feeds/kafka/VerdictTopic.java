@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -68,7 +67,9 @@ public final class VerdictTopic implements AutoCloseable {
       if (!note.matches("\\S+ [0-9]{1,18}")) {
         throw new KafkaProblem("the group '" + group + "' is a consumer's. Name another", true);
       }
-      return note.startsWith(clusterId + " ") ? Long.parseLong(note.substring(clusterId.length() + 1)) : 0;
+      return note.startsWith(clusterId + " ")
+          ? Long.parseLong(note.substring(clusterId.length() + 1))
+          : 0;
     } catch (CompletionException e) {
       throw KafkaProblem.explain(e);
     }

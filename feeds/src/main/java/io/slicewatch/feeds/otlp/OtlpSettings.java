@@ -40,6 +40,16 @@ public record OtlpSettings(
   }
 
   private RelayedLog log(String source, long incarnation) {
-    return new RelayedLog(source, incarnation, types, OtlpRecord.LAYOUT, maxDelay.toNanos(), null, incarnation == SENDER, HOME, null, true);
+    return new RelayedLog(
+        source,
+        incarnation,
+        types,
+        OtlpRecord.LAYOUT,
+        maxDelay.toNanos(),
+        null,
+        incarnation == SENDER,
+        HOME,
+        null,
+        true);
   }
 }

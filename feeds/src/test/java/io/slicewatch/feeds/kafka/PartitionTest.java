@@ -129,7 +129,8 @@ class PartitionTest implements Nodes {
   private Partition open(boolean followsRecords, int producers) {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log =
-        new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
+        new RelayedLog(
+            "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
     RecordReader reader =
         new RecordReader(new RecordFormat(List.of(), false, false, null, 0), null);
     Partition.Reading reading = new Partition.Reading(reader, new RecentIds(0), producers);

@@ -15,13 +15,16 @@ class VerdictTopicTest {
 
     assertThat(record.key()).isEqualTo("a");
     assertThat(record.value()).isEqualTo(line);
-    assertThat(record.headers().lastHeader("verdict").value()).asString(UTF_8).isEqualTo("inconclusive");
+    assertThat(record.headers().lastHeader("verdict").value())
+        .asString(UTF_8)
+        .isEqualTo("inconclusive");
   }
 
   @Test
   void aVerdictThatKafkaWouldRefuseLosesOnlyItsEvidence() {
     String line = "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"evidence\":[%s]}";
 
-    assertThat(VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1)).value()).isEqualTo(line.formatted(""));
+    assertThat(VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1)).value())
+        .isEqualTo(line.formatted(""));
   }
 }

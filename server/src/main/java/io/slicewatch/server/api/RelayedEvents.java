@@ -94,7 +94,8 @@ final class RelayedEvents {
       }
     }
     if (layout != null) {
-      rules.outspelt.forEach(others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
+      rules.outspelt.forEach(
+          others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
     }
   }
 

@@ -31,7 +31,8 @@ public record RelayedLog(
     @Nullable String host,
     @Nullable Boolean oneProducer,
     @Nullable String home,
-    @Nullable Boolean followsRecords, @Nullable Boolean hasOnlyItsTypes) {
+    @Nullable Boolean followsRecords,
+    @Nullable Boolean hasOnlyItsTypes) {
   /** A log whose lane goes by its name. */
   public RelayedLog(
       String name,
