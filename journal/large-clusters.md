@@ -62,3 +62,29 @@ lanes' machines can cause one, so the tail should grow with the number of lanes.
 
 **1,000 machines have carried no load.** We started 994 with 1,014 nodes, but starting the machines and copying the program
 took 16 minutes, and used up what we could spend. We did not confirm that all the nodes joined.
+
+## Fixed costs
+
+Counted on 1,000 idle simulated nodes, with 128 lanes and 872 copies.
+
+| Cost | Before | Change | Guard |
+|---|---|---|---|
+| A new primary's links | 869 new peers in the failover, with two handshakes each | Each node opens its links to every backup beforehand, spread over 10 s | `GrowthTest`: a failover opens no link for a feed |
+| The leader's frames | 3,718 a second, of which 1,280 for lanes that ask whether they reach most voters | Lanes ask the other four, and the leader only when those do not suffice | `GrowthTest`: it gets no such question |
+| The leader's thread | 38 ms a second, of which 16 to walk over all nodes at each clock probe | That is a counter now | None |
+| Subscriptions | One from each node to each lane every second tick: 5 a second at 64 nodes | At most 2 a second from 50 nodes on | `GrowthTest` |
+| `status` | Some 5,000 questions a call, and each destination called every 5 s | Callers on a node share one answer | `RecentAnswerTest` |
+
+An earlier count had put the leader's thread at 380 ms a second, on a shared core. At a tenth of that, planning needs no thread of its own, and voters need no nodes of their own.
+
+The worst alert in the simulator, with 24 sources. It charges nothing for CPU, so these show only the protocols' own delays. One seed each, and every verdict was right.
+
+| Nodes | Calm | A lane's primary loses power | The leader does |
+|---|---|---|---|
+| 256 | 0.72 s | 1.50 s | 0.92 s |
+| 1,000 | 0.92 s | 1.92 s | 0.92 s |
+
+With 34 real processes, TLS and 4,000 events/s on one machine, a killed primary gave 1.5 s.
+
+**Left.** A lane's node still handles 2,700 frames a second at 1,000 nodes. Posts without times add 4,500 to each lane that takes them, and more while a lease runs, since each such lane
+exchanges messages with every node. That needs one node to gather their reports. Clock probes still all go to the leader, for bounds of 1.2 ms.

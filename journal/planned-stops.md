@@ -22,3 +22,5 @@ A rolling restart of real processes under load, on four busy cores: the worst al
 
 Four nodes, then eight, then four, with 2,000 sources and all on four shared cores: no verdict was wrong. The worst alert was 5.7 s late in the halving. In the doubling it was 14.5 s, while
 four more JVMs warmed up on the same cores, and no lane that had sources moved. Neither has been timed with cores to spare.
+
+Run again on 14 cores that other work shared, at 30,000 events/s, the worst alert was 1.7 s late in the doubling and 1.2 s in the halving. That is still not full load.

@@ -34,3 +34,22 @@ Real processes on four busy cores, one run each.
 | Loses 20% of its packets, and is the leader too | 4.4 s and 6.3 s in two runs. The aim of 3 s is missed |
 | Loses 5% | 2.7 s. It was evicted after 8 s |
 | Keeps stalling | 2.1 s |
+
+## Busy nodes were called slow
+
+A ping is late after 100 ms, which a node on crowded cores often is. In the simulator, pauses of 240 ms twice a second got a node evicted, though no alert was 1.5 s late. A late answer no longer counts against a node if either end's own tick
+was late just then. A node's own stall counts from 400 ms between ticks, not 300.
+
+## Packet loss, again
+
+Links between nodes now ask Linux to resend after 100 ms, and not to double that. With a loss of 20%, one run each:
+
+| The lossy node | Worst alert before | After |
+|---|---|---|
+| A primary | 3.1 s | 2.6 s |
+| A primary that also leads | 4.4 and 6.3 s, above | 7.5 s |
+
+Single runs of a random loss prove no gain, and the leader's case is still a miss. In one run before the change, the leader began to lose packets 31 s after another node had stopped. It was not evicted in the 18 s that this lasted, as the rule against a second slow node demands. Logs even moved to it, and p99 was 19 s.
+
+**Tried and dropped:** the leader gives up its seat in the very map that calls it slow. Over 40 seeds with a loss of 25%, runs with an alert over 4 s fell from 17 to 11, but the worst rose from 8.1 to 14.8 s. There the controller
+went through eight generations in 10 s while a lane waited for it. The likely cause is the lossy voter, which misses the election and starts recoveries that stop the others.

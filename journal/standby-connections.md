@@ -42,3 +42,27 @@ Four nodes with TLS, 3,000 sources and 40,000 events/s, all on four cores of a b
 |---|---|---|---|---|
 | Is killed | 13.2 s | 2.0 s | 10,277 | about 1,440, all of them new standbys |
 | Is stopped | 7.7 s | 2.1 s | 14,441 | the same |
+
+## When there is no room for all
+
+A kill with 40,000 sources on four nodes left 8.3 s without accepting, and a p99 of 12.6 s. Scaled down to 6,000 sources and 4,000 files a node, a quarter of the sources have no standby. About 450 of them lose
+their primary in a kill, yet 8,200 connections were made.
+
+| Cause | Change |
+|---|---|
+| Such a source asked the directory, on a new connection each second, and dialled only once the failover was over | Every source is told the backup's address, and calls it at the first doubt. Its one handshake overlaps the log's own detection |
+| Each new connection closed a standby of every lane, also of those that were failing over. Their sources then joined the crowd | A lane at which standbys are arriving gives way last |
+| Sources were invited to a full backup, were refused after the handshake, and tried again | The backup tells the primary its room, and invitations stay within it. None goes out for 3 s after a failover |
+| `Heirs` assumed 20,000 files, and ignored smaller lanes | Each node states its limit |
+| Under overload every answer is late, so every source kept asking the directory | A source waits twice as long as its slowest recent answer. Forgetting a quarter of that at each answer was too fast, since late answers come in bunches. It is an eighth |
+
+The first four were timed only together, at 20,000 events/s without TLS, on four shared cores, one run each.
+
+| | Connections in the 18 s after a kill | Longest wait for acceptance | Worst alert |
+|---|---|---|---|
+| Before | 8,197 | 1.0 s | 2.6 s |
+| After | 461 | 0.8 s | 1.75 s |
+
+So the small run has the storm, but not the 8 s. With 3,000 files it had 11 s, but there the three survivors cannot hold the sources at all.
+
+**A wrong guess.** Without credentials an emitter reads `/proc/net/tcp` for each connection, and that took 8 ms in a test. With thousands of sockets open it takes 70 µs, since the kernel's walk ends at the first one.

@@ -36,6 +36,11 @@ public final class Dispatcher implements Actor {
   private static final long SERVICE_ID = 50;
   private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int TICKS_FOR_ROUTINE = 2;
+  private static final long ROUTINE_A_MEMBER_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Lanes admit events by the progress that they hear of, at times only 2 s ahead of it. */
+  private static final long LONGEST_FOR_SIZE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long UNHEARD_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -96,7 +101,8 @@ public final class Dispatcher implements Actor {
 
   private void take(Following following) {
     Following before = byCopy.put(following.copy(), following);
-    long routineNs = TICKS_FOR_ROUTINE * FeedTick.of(map);
+    long forSizeNs = Math.min(map.members().size() * ROUTINE_A_MEMBER_NS, LONGEST_FOR_SIZE_NS);
+long routineNs = Math.max(TICKS_FOR_ROUTINE * FeedTick.of(map), forSizeNs);
     following
         .byLane()
         .forEach((lane, now) -> {

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.control;
 
+import io.slicewatch.cluster.map.ShardCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -38,6 +39,10 @@ class GrowthTest {
           .as("the leader's frames")
           .containsKey("Heartbeat")
           .doesNotContainKey("Knock");
+
+      long pairs = rig.map(0).shards().stream().map(ShardCopy::node).distinct().count() * rig.map(0).lanes().size();
+      assertThat(byType.getOrDefault("Subscribe", 0) / (double) (pairs * SECONDS))
+          .as("subscriptions a second from a node to a lane").isBetween(0.5, 2.5);
 
       List<Integer> primaries =
           rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
