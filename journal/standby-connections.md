@@ -63,6 +63,6 @@ The first four were timed only together, at 20,000 events/s without TLS, on four
 | Before | 8,197 | 1.0 s | 2.6 s |
 | After | 461 | 0.8 s | 1.75 s |
 
-So the small run has the storm, but not the 8 s. With 3,000 files it had 11 s, but there the three survivors cannot hold the sources at all.
+With TLS and more cores, a pause then gave 2.2 s and a kill 1.3 s. The small run has the storm, but not the 8 s. With 3,000 files it had 11 s, but there the three survivors cannot hold the sources at all.
 
 **A wrong guess.** Without credentials an emitter reads `/proc/net/tcp` for each connection, and that took 8 ms in a test. With thousands of sockets open it takes 70 µs, since the kernel's walk ends at the first one.
