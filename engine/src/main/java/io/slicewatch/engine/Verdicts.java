@@ -136,6 +136,19 @@ public final class Verdicts {
    */
   public static Evidence.Event evidence(
       Route route, Sources sources, EventBlock block, int event, int state, int target) {
+    RuleVersion rule = route.rule();
+    return evidence(
+        route.type(),
+        sources,
+        block,
+        event,
+        rule.stateName(state),
+        targetName(rule, state, target));
+  }
+
+  /** Describes an event with its fields, between states of these names. */
+  public static Evidence.Event evidence(
+      EventType type, Sources sources, EventBlock block, int event, String from, String to) {
     int traceOffset = block.traceOffset(event);
     String traceId =
         traceOffset < 0
@@ -144,12 +157,12 @@ public final class Verdicts {
                 .formatHex(
                     block.bytes(event), traceOffset, traceOffset + EventBlock.TRACE_ID_BYTES);
     return new Evidence.Event(
-        route.type().name(),
+        type.name(),
         sources.name(block.source(event)),
         block.originalTimeNs(event),
-        route.rule().stateName(state),
-        targetName(route.rule(), state, target),
-        fields(route.type(), block, event),
+        from,
+        to,
+        fields(type, block, event),
         traceId);
   }
 
