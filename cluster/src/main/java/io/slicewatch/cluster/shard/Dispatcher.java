@@ -102,7 +102,7 @@ public final class Dispatcher implements Actor {
   private void take(Following following) {
     Following before = byCopy.put(following.copy(), following);
     long forSizeNs = Math.min(map.members().size() * ROUTINE_A_MEMBER_NS, LONGEST_FOR_SIZE_NS);
-long routineNs = Math.max(TICKS_FOR_ROUTINE * FeedTick.of(map), forSizeNs);
+    long routineNs = Math.max(TICKS_FOR_ROUTINE * FeedTick.of(map), forSizeNs);
     following
         .byLane()
         .forEach((lane, now) -> {

@@ -1,11 +1,11 @@
 package io.slicewatch.simulator.control;
 
-import io.slicewatch.cluster.map.ShardCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.Arrays;
@@ -40,9 +40,12 @@ class GrowthTest {
           .containsKey("Heartbeat")
           .doesNotContainKey("Knock");
 
-      long pairs = rig.map(0).shards().stream().map(ShardCopy::node).distinct().count() * rig.map(0).lanes().size();
+      long pairs =
+          rig.map(0).shards().stream().map(ShardCopy::node).distinct().count()
+              * rig.map(0).lanes().size();
       assertThat(byType.getOrDefault("Subscribe", 0) / (double) (pairs * SECONDS))
-          .as("subscriptions a second from a node to a lane").isBetween(0.5, 2.5);
+          .as("subscriptions a second from a node to a lane")
+          .isBetween(0.5, 2.5);
 
       List<Integer> primaries =
           rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
