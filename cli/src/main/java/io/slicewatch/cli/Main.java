@@ -54,6 +54,7 @@ public final class Main {
           KafkaAlertsCommand.class,
           StatusCommand.class,
           InspectCommand.class,
+          EventsCommand.class,
           SourcesCommand.class,
           GapsCommand.class,
           DestinationsCommand.class,

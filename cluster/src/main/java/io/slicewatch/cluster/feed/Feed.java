@@ -59,6 +59,7 @@ public final class Feed {
   private final LongSupplier reliefNs;
   private final RecentEntries recent;
   private final Subscribers subscribers = new Subscribers();
+  private final RouteSampler sampler;
   private final EntryRouter.Shared shared;
   private final Map<Integer, EntryRouter> routersByChange = new TreeMap<>();
   private final Context.Timer upkeep;
@@ -89,7 +90,8 @@ public final class Feed {
     this.lane = lane;
     this.log = log;
     this.entries = entries;
-    this.shared = new EntryRouter.Shared(new RouteSampler(context, lane));
+    this.sampler = new RouteSampler(context, lane);
+    this.shared = new EntryRouter.Shared(sampler);
     this.liveOffset = log.committedEnd();
     this.countedOffset = liveOffset;
     this.recent =
@@ -165,7 +167,7 @@ public final class Feed {
     tick = null;
     serveLive();
     if (map.log(lane).primary().equals(context.self())) {
-      shared.sampler().report(map.lanes().size());
+      sampler.report(map.lanes().size());
     }
   }
 
