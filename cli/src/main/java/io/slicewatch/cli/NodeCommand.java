@@ -8,6 +8,7 @@ import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.Node;
+import io.slicewatch.server.process.CompilerWarmUp;
 import io.slicewatch.server.NodeSettings;
 import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
@@ -186,6 +187,7 @@ final class NodeCommand implements Callable<Integer> {
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
       }
+      CompilerWarmUp.startIfLarge(settings.memoryBytes());
       new CompletableFuture<Void>().join();
     }
   }

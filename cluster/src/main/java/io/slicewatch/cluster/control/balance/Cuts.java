@@ -20,12 +20,6 @@ final class Cuts {
   /** A node of one core also has to receive the shard's events. */
   private static final double MOST_SHARE_OF_A_NODE = 0.45;
 
-  /**
-   * Shards get about two thirds of a busy node. So unless a range has this many times an even share
-   * of their work, the cores are full before its thread is, and a cut would only add work.
-   */
-  private static final double LEAST_EVEN_SHARES = 1.5;
-
   /** Pieces are cut to this share of the limit, and ranges merge only to half of that. */
   private static final double PIECE_SIZE = 0.6;
 
@@ -50,7 +44,10 @@ final class Cuts {
   private static final double LEAST_CORES_BESIDE_A_SLICE = 0.05;
 
   private final double mostCores;
-  private final double evenCores;
+
+  /** With less demand, the nodes' cores are full before a range's thread is. A cut only adds work. */
+  private final double leastCoresWorthCutting;
+
   private final long mostRows;
   private final boolean settled;
   private final boolean behind;
@@ -58,9 +55,11 @@ final class Cuts {
   Cuts(List<Member> nodes, List<Range> ranges, Loads loads) {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
     this.mostCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
-    this.evenCores =
-        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum()
-            / Math.max(ranges.size(), meanCores * nodes.size() / 2);
+    double shardCores =
+        2 * ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
+    double laneCores = loads.lanes().values().stream().mapToDouble(lane -> lane.cpuCores()).sum();
+    double threads = Math.max(2 * ranges.size(), meanCores * nodes.size());
+    this.leastCoresWorthCutting = (shardCores + laneCores) / threads / Budget.USABLE_SHARE;
     this.mostRows = mostRows(nodes);
     this.behind = loads.behind();
     this.settled =
@@ -110,7 +109,7 @@ final class Cuts {
   /** The cuts that bring a range within the limit. There are none if it is, or none would help. */
   List<Long> toFit(Range range, RangeLoad load) {
     List<Long> cuts = List.of();
-    if (sizeByWork(load) > 1 && load.cores() > LEAST_EVEN_SHARES * evenCores) {
+    if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
       cuts = ofWork(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
