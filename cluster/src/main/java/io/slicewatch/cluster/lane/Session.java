@@ -31,6 +31,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
   private List<String> nodes;
+  private String zone = "";
   private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
@@ -96,6 +97,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     return true;
   }
 
+  /** The emitter's zone, or empty. */
+  String zone() {
+    return zone;
+  }
+
   private void data(DataFrame frame, byte[] bytes) {
     Source source = source(frame.handle());
     if (source.phase == Note.Phase.RETIRED) {
@@ -111,10 +117,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     }
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
-    sendCredit(nowNs);
+    boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
-    if (isAnswered) {
+    if (isAnswered || (hasWritten && hasUnaskedAck())) {
       lane.countReply();
       sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
     }
@@ -160,7 +166,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
       case Request.AskTime ask -> tellTime(ask, nowNs);
       case Request.Time _ -> throw new WireException("a lane never asks for the time");
-      case Request.StandsBy where -> lane.standbys().heard(client, where.address());
+      case Request.StandsBy where -> {
+        zone = where.zone();
+        lane.standbys().heard(client, where.address());
+      }
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }
@@ -214,7 +223,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     source.handle = hello.handle();
     source.greetedNs = nowNs;
     takesCredit = !hello.v2();
-    sendCredit(nowNs);
+    var _ = sendCredit(nowNs, true);
     long next = source.nextSequence;
     long refused = source.refused;
     long floorNs = lane.floorNs(source);
@@ -268,14 +277,18 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     }
   }
 
-  private void sendCredit(long nowNs) {
+  /** Returns whether it sent any. A rise can wait until the source is about to need it. */
+  private boolean sendCredit(long nowNs, boolean isWanted) {
     long newNs = lane.creditNs(nowNs);
-    boolean isDue = newNs < creditNs || nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
-    if (takesCredit && newNs != creditNs && isDue) {
-      creditNs = newNs;
-      creditSentNs = nowNs;
-      client.send(new Reply.Credit(newNs).encode());
+    boolean runsOut = newNs > nowNs && creditNs < nowNs + periodNs + NS_BETWEEN_CREDITS;
+    boolean mayRise = (isWanted || runsOut) && nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
+    if (!takesCredit || newNs == creditNs || (newNs > creditNs && !mayRise)) {
+      return false;
     }
+    creditNs = newNs;
+    creditSentNs = nowNs;
+    client.send(new Reply.Credit(newNs).encode());
+    return true;
   }
 
   private void sendRefusal() {
