@@ -23,8 +23,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes and checks made-up events in memory and discards the verdicts, so that the JVM has compiled
- * that code before real events come. See journal/tallyfin-whole.md.
+ * Routes and checks made-up events in memory and discards the verdicts, so that the JVM has
+ * compiled that code before real events come. See journal/tallyfin-whole.md.
  */
 public final class CompilerWarmUp {
   /** Has each kind of step that the sieve takes: timers, variables, a parent, a sum, a reader. */
@@ -85,8 +85,8 @@ public final class CompilerWarmUp {
   private int violations;
 
   /**
-   * Starts it in the background, on a node whose {@code --memory} shows that it is meant for a heavy
-   * load. Elsewhere it would not repay its 8 CPU-seconds.
+   * Starts it in the background, on a node whose {@code --memory} shows that it is meant for a
+   * heavy load. Elsewhere it would not repay its 8 CPU-seconds.
    */
   public static void startIfLarge(@Nullable Long memoryBytes) {
     if (memoryBytes != null && memoryBytes >= LEAST_MEMORY_BYTES && Machine.cores() > 1) {
@@ -108,7 +108,10 @@ public final class CompilerWarmUp {
     Inbox inbox = new Inbox(program, sources, null);
     try (Engine engine =
         Engine.create(
-            program, halves.getFirst(), sources, each -> violations += each.isViolation() ? 1 : 0)) {
+            program,
+            halves.getFirst(),
+            sources,
+            each -> violations += each.isViolation() ? 1 : 0)) {
       engine.useSieve();
       for (int tick = 0; tick < TICKS; tick++) {
         play(tick);
@@ -149,7 +152,8 @@ public final class CompilerWarmUp {
 
   private void route(String name, long timeNs, long job) {
     SplittableRandom ofJob = new SplittableRandom(job);
-    long owner = job % JOBS_A_TICK == 1 || job < 0 ? -job << 24 : ofJob.nextInt(1 << ofJob.nextInt(20));
+    long owner =
+        job % JOBS_A_TICK == 1 || job < 0 ? -job << 24 : ofJob.nextInt(1 << ofJob.nextInt(20));
     int type = program.latestType(name).index();
     int fieldCount = program.type(type).fieldTypes().length;
     int end = pack("Owner_" + Long.toUnsignedString(~owner * 0x9E37_79B9_7F4A_7C15L, 36), 0);

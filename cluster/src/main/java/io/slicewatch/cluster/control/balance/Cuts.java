@@ -45,7 +45,9 @@ final class Cuts {
 
   private final double mostCores;
 
-  /** With less demand, the nodes' cores are full before a range's thread is. A cut only adds work. */
+  /**
+   * With less demand, the nodes' cores are full before a range's thread is. A cut only adds work.
+   */
   private final double leastCoresWorthCutting;
 
   private final long mostRows;
