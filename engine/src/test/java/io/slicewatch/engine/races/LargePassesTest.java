@@ -2,7 +2,13 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Sources;
+import org.junit.jupiter.api.Test;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
@@ -34,6 +40,7 @@ final class LargePassesTest {
       event drop(k: key)
       event block(g: key)
       event audit(g: key)
+      event reset(g: key, n: int)
       rule paid_once per k {
         var held: int = 0
         state start { on open if n > 50 and note != "x" set held = n -> large
@@ -56,6 +63,12 @@ final class LargePassesTest {
         state start { on open if sum + n > 9000 set sum = sum + n fail "over"
                       on open set sum = sum + n
                       on pay set sum = sum - n
+                      on audit fail f"{sum}" }
+      }
+      rule racing per g {
+        var sum: int = 0
+        state start { on open set sum = sum + n
+                      on reset set sum = n
                       on audit fail f"{sum}" }
       }
       rule blocked per g {
@@ -105,6 +118,43 @@ final class LargePassesTest {
     assertThat(verdicts(sieved)).hasSizeGreaterThan(100).isEqualTo(verdicts(plain));
   }
 
+  @Test
+  void aSnapshotThatStaysOpenHasItsRowsAsTheyWere() {
+    List<Stamped> events = events(new SplittableRandom(0), 0);
+    List<Runnable> checks = new ArrayList<>();
+    new RacingShards(PROGRAM, events, events.getLast().timeNs(), 4000)
+        .sieving(true)
+        .inTurns(
+            Integer.MAX_VALUE,
+            engine -> {
+              if (!checks.isEmpty()) {
+                checks.getLast().run();
+              }
+              Snapshot snapshot = engine.snapshot(PositionRange.ALL);
+              List<Long> digests = digests(engine);
+              checks.add(() -> assertThat(restoredDigests(snapshot)).isEqualTo(digests));
+            })
+        .whole();
+
+    assertThat(checks).hasSizeGreaterThan(4);
+  }
+
+  private static List<Long> restoredDigests(Snapshot snapshot) {
+    try (snapshot;
+        Engine copy = Engine.create(PROGRAM, PositionRange.ALL, new Sources(), _ -> {})) {
+      Restore restore = copy.restore();
+      for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+        restore.add(chunk);
+      }
+      restore.finish();
+      return digests(copy);
+    }
+  }
+
+  private static List<Long> digests(Engine engine) {
+    return PROGRAM.rules().stream().map(rule -> engine.digest(rule.index())).toList();
+  }
+
   private static List<String> verdicts(RacingShards shards) {
     return shards.verdicts.stream().map(Verdict::toJson).distinct().sorted().toList();
   }
@@ -118,9 +168,12 @@ final class LargePassesTest {
       String type =
           kind < 10
               ? (kind < 3 ? "block" : "audit")
-              : kind < 80 ? "drop" : kind < 550 ? "open" : "pay";
+              : kind < 60 ? "reset" : kind < 120 ? "drop" : kind < 550 ? "open" : "pay";
       int key = random.nextInt(KEYS.size());
       int group = random.nextInt(50) == 0 ? random.nextInt(1500) : key % 5 == 0 ? 1500 : key % 1500;
+      // Resets of one group race in long chains, so that the engine stops short of the sieve.
+      group = type.equals("reset") ? 2000 + i / 100 : group;
+      int boundNs = type.equals("reset") ? 10 * errorNs : errorNs;
       Map<String, Object> fields =
           Map.of(
               "g", key(group),
@@ -128,7 +181,7 @@ final class LargePassesTest {
               "note", "x".repeat(random.nextInt(3)),
               "n", random.nextLong(100));
       TraceEvent event = TraceEvent.of(type, "s" + random.nextInt(3), timeNs, fields);
-      events.add(new Stamped(event, errorNs, errorNs, Tags.NONE));
+      events.add(new Stamped(event, boundNs, boundNs, Tags.NONE));
     }
     return events;
   }
