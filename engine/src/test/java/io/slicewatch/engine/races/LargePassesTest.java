@@ -68,8 +68,9 @@ final class LargePassesTest {
       rule racing per g {
         var sum: int = 0
         state start { on open set sum = sum + n
-                      on reset set sum = n
+                      on reset set sum = n -> resting
                       on audit fail f"{sum}" }
+        state resting { on reset set sum = n  after 15ms -> start }
       }
       rule blocked per g {
         state start   { on block -> blocked }
@@ -171,7 +172,7 @@ final class LargePassesTest {
               : kind < 60 ? "reset" : kind < 120 ? "drop" : kind < 550 ? "open" : "pay";
       int key = random.nextInt(KEYS.size());
       int group = random.nextInt(50) == 0 ? random.nextInt(1500) : key % 5 == 0 ? 1500 : key % 1500;
-      // Resets of one group race in long chains, so that the engine stops short of the sieve.
+      // Resets of one group race with each other and a short timer, so the engine stops short of the sieve.
       group = type.equals("reset") ? 2000 + i / 100 : group;
       int boundNs = type.equals("reset") ? 10 * errorNs : errorNs;
       Map<String, Object> fields =
