@@ -8,7 +8,6 @@ import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
-import org.junit.jupiter.api.Test;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -172,7 +172,8 @@ final class LargePassesTest {
               : kind < 60 ? "reset" : kind < 120 ? "drop" : kind < 550 ? "open" : "pay";
       int key = random.nextInt(KEYS.size());
       int group = random.nextInt(50) == 0 ? random.nextInt(1500) : key % 5 == 0 ? 1500 : key % 1500;
-      // Resets of one group race with each other and a short timer, so the engine stops short of the sieve.
+      // Resets of one group race with each other and a short timer, so the engine stops short of
+      // the sieve.
       group = type.equals("reset") ? 2000 + i / 100 : group;
       int boundNs = type.equals("reset") ? 10 * errorNs : errorNs;
       Map<String, Object> fields =
