@@ -2,13 +2,11 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.lane.Post;
-import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.rules.RuleSet;
-import java.util.Set;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
@@ -16,6 +14,7 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
@@ -24,6 +23,7 @@ import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,11 +132,15 @@ class RestoredNodeTest extends ClusterScenario {
 
   private void relayEverySecond(Post.Loss loss) {
     Post.OwnTimes times = new Post.OwnTimes(0, source.clusterTimeNs(), false, loss.types());
-    Post batch = new Post(
-        List.of(RuleSet.compile(RULES).event("capture")),
-        List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
-        new byte[0], null, new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
-    operator.ask(PostDesk.address(restored.id()), new PostDesk.Submit(batch, false, false, 0, 0), _ -> {});
+    Post batch =
+        new Post(
+            List.of(RuleSet.compile(RULES).event("capture")),
+            List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
+            new byte[0],
+            null,
+            new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
+    operator.ask(
+        PostDesk.address(restored.id()), new PostDesk.Submit(batch, false, false, 0, 0), _ -> {});
     world.schedule(Duration.ofSeconds(1).toNanos(), () -> relayEverySecond(loss));
   }
 
