@@ -64,6 +64,9 @@ class ConsoleDoubtTest {
 
     post("{'event':'reopen','account':'followed','lost':true}");
     assertThat(page.getByText("A gap may have changed this")).isVisible();
+
+    open("rules?text=no_hold_on_closed_account");
+    assertThat(page.getByText("some keys in doubt")).isVisible();
   }
 
   @Test
@@ -74,7 +77,7 @@ class ConsoleDoubtTest {
 
     open("alerts?rule=capture_within_hold&verdict=suspect");
     page.getByLabel("Filter").fill("hold=short");
-    page.waitForURL("**text=short");
+    page.waitForURL("**text=hold%3Dshort");
     page.locator("tbody a").click();
 
     assertThat(page.locator(".line.taken.bad")).containsText("captured more than was held");

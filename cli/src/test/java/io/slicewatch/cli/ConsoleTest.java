@@ -91,6 +91,7 @@ class ConsoleTest {
   private static void checkRulesAndLookUp(Page page) {
     page.locator("nav").getByText("Rules").click();
     assertThat(page.locator("tr:has-text('no match since its shards started') a")).hasText("idle");
+    assertThat(page.getByText("some keys in doubt")).hasCount(0);
     shoot(page, "rules");
     page.getByText("no_hold_on_closed_account").click();
     page.getByLabel("Time shown").selectOption("5");

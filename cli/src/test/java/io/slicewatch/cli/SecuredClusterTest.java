@@ -227,6 +227,10 @@ class SecuredClusterTest {
     admin.applyRules(Map.of("quiet.rules", RULES), false, false);
     Path stolen = issue("read");
     ClusterClient thief = new ClusterClient(List.of(cluster), stolen);
+    admin.call("POST", "/v1/retention", Map.of("events_age_ms", 60_000));
+    eventually(() -> KeptEventOptions.catalog(admin), kept -> !kept.files().isEmpty());
+    assertThat(catchThrowable(() -> KeptEventOptions.catalog(thief))).hasMessageContaining("token");
+    assertThat(catchThrowable(() -> thief.call("POST", "/v1/kept-events/read", Map.of()))).hasMessageContaining("token");
     long end = thief.verdicts(0, 0).next();
     CompletableFuture<Throwable> poll =
         CompletableFuture.supplyAsync(() -> catchThrowable(() -> thief.verdicts(end, 30_000)));

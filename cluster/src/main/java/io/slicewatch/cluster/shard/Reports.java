@@ -214,6 +214,7 @@ final class Reports {
         sieve == null ? 0 : sieve.taken(rule.index()),
         checker.shares().stepsPerSecond(rule.index()),
         checker.isInStorm(rule.index()),
+        !engine.gaps().holdsNothing(rule.index()),
         wait == null ? -1 : wait.lane(),
         wait == null ? "" : wait.type(),
         byState,

@@ -57,6 +57,7 @@ public record ShardStatus(
    * @param sievedMatches those of them that the sieve has kept from the engine
    * @param stepsPerSecond its work of late: see {@link RuleShares}
    * @param isInStorm whether it has more work or verdicts than its part of a turn
+   * @param holdsDoubt whether a drop or a gap still puts some binding in doubt
    * @param waitingLane the lane that holds the rule back, or -1
    * @param waitingType the event type that an overdue source of that lane holds back, or ""
    * @param instancesByAge counts by the upper bound of their age, such as "1m"
@@ -69,6 +70,7 @@ public record ShardStatus(
       long sievedMatches,
       double stepsPerSecond,
       boolean isInStorm,
+      boolean holdsDoubt,
       int waitingLane,
       String waitingType,
       Map<String, Long> instancesByState,

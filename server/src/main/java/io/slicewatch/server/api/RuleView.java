@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitsFor why it is further behind than its shards, if it is
  * @param suspended why it is suspended, if it is
  * @param undeclaredTypes its event types that are known to have no source
+ * @param inDoubt whether a drop or a gap still puts some of its bindings in doubt
  * @param partial whether its counts and lag leave out some range of keys
  */
 record RuleView(
@@ -38,6 +39,7 @@ record RuleView(
     @Nullable String waitsFor,
     @Nullable String suspended,
     List<String> undeclaredTypes,
+    boolean inDoubt,
     boolean partial) {
   static final String OWN_WORK = "its own work";
 
@@ -131,6 +133,7 @@ record RuleView(
             .orElse(null),
         suspended,
         RulesInForce.typesOf(rule).stream().filter(hasNoSource).toList(),
+        parts.stream().anyMatch(ShardStatus.RuleStatus::holdsDoubt),
         partial);
   }
 }

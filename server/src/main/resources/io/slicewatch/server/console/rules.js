@@ -16,6 +16,7 @@ const withBlindness = (rule, status) => ({ ...rule, isBlind: status.blind_rules.
 function flags(rule) {
   return [
     rule.isBlind && pill('blind', 'bad'),
+    rule.in_doubt && !rule.isBlind && pill('some keys in doubt', 'warn'),
     rule.suspended && pill(`suspended: ${rule.suspended}`, 'bad'),
     rule.waits_for && pill(`waits for ${rule.waits_for}`, 'warn'),
     rule.partial && pill('partly counted', 'warn'),
