@@ -230,7 +230,8 @@ class SecuredClusterTest {
     admin.call("POST", "/v1/retention", Map.of("events_age_ms", 60_000));
     eventually(() -> KeptEventOptions.catalog(admin), kept -> !kept.files().isEmpty());
     assertThat(catchThrowable(() -> KeptEventOptions.catalog(thief))).hasMessageContaining("token");
-    assertThat(catchThrowable(() -> thief.call("POST", "/v1/kept-events/read", Map.of()))).hasMessageContaining("token");
+    assertThat(catchThrowable(() -> thief.call("POST", "/v1/kept-events/read", Map.of())))
+        .hasMessageContaining("token");
     long end = thief.verdicts(0, 0).next();
     CompletableFuture<Throwable> poll =
         CompletableFuture.supplyAsync(() -> catchThrowable(() -> thief.verdicts(end, 30_000)));

@@ -60,8 +60,8 @@ public final class ClusterAccess {
   }
 
   public RuleSamples ruleSamples() {
- return ruleSamples;
- }
+    return ruleSamples;
+  }
 
   /** This node's ID. */
   public int node() {

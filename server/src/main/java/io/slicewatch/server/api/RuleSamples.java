@@ -1,20 +1,21 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.server.http.HttpFailure;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.time.Duration;
 import java.util.HashMap;
-import io.slicewatch.server.http.HttpFailure;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.slicewatch.cluster.shard.ShardStatus;
 import java.util.concurrent.TimeUnit;
-import io.slicewatch.engine.VerdictJson;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
 /** Each rule's rate of events and its lag, as this node has seen them over the last day. */
 public final class RuleSamples {
   static final Duration KEPT = Duration.ofDays(1);
@@ -46,17 +47,20 @@ public final class RuleSamples {
 
   /** Takes samples for as long as the process lives. */
   public void start() {
-    Thread.ofVirtual().name("trends").start(() -> {
-      for (int nodes = 0; ; ) {
-        LockSupport.parkNanos(Math.max(LEAST_PERIOD.toNanos(), nodes * PERIOD_FOR_A_NODE.toNanos()));
-        try {
-          nodes = cluster.map().members().size();
-          sample();
-        } catch (HttpFailure notReady) {
-          // The chart has no point for this moment.
-        }
-      }
-    });
+    Thread.ofVirtual()
+        .name("trends")
+        .start(() -> {
+          for (int nodes = 0; ; ) {
+            LockSupport.parkNanos(
+                Math.max(LEAST_PERIOD.toNanos(), nodes * PERIOD_FOR_A_NODE.toNanos()));
+            try {
+              nodes = cluster.map().members().size();
+              sample();
+            } catch (HttpFailure notReady) {
+              // The chart has no point for this moment.
+            }
+          }
+        });
   }
 
   /** A rule's points from a time up to now. */
@@ -66,7 +70,11 @@ public final class RuleSamples {
     for (Sample sample : samples) {
       Integer index = sample.rules.get(rule);
       if (index != null && sample.timeNs >= fromNs) {
-        points.add(new Point(VerdictJson.time(sample.timeNs), known(sample.rates[index]), known(sample.lagsMs[index])));
+        points.add(
+            new Point(
+                VerdictJson.time(sample.timeNs),
+                known(sample.rates[index]),
+                known(sample.lagsMs[index])));
       }
     }
     return points;
@@ -84,8 +92,12 @@ public final class RuleSamples {
     }
     Survey survey = Survey.take(cluster, _ -> true);
     Map<String, Integer> named = new HashMap<>();
-    survey.shards().values().stream().flatMap(shard -> shard.rules().stream()).map(ShardStatus.RuleStatus::rule)
-        .distinct().sorted().forEach(name -> named.put(name, named.size()));
+    survey.shards().values().stream()
+        .flatMap(shard -> shard.rules().stream())
+        .map(ShardStatus.RuleStatus::rule)
+        .distinct()
+        .sorted()
+        .forEach(name -> named.put(name, named.size()));
     boolean isComparable = last != null && last.rules.equals(named);
     Map<String, Integer> rules = last != null && isComparable ? last.rules : named;
     Map<Long, long[]> before = isComparable ? matchesByCopy : Map.of();
@@ -108,20 +120,26 @@ public final class RuleSamples {
   }
 
   /** Each copy counts from its own start, so only one copy's two counts give a rate. */
-  private static void add(Sample sample, ShardStatus shard, long @Nullable [] before, long elapsedNs) {
+  private static void add(
+      Sample sample, ShardStatus shard, long @Nullable [] before, long elapsedNs) {
     long[] matches = matches(shard, sample.rules);
     Map<String, Long> cutsNs = new HashMap<>();
     shard.rules().forEach(rule -> cutsNs.merge(rule.rule(), rule.cutNs(), Math::min));
     sample.rules.forEach((name, i) -> {
       Long lagMs = Words.lagMs(sample.timeNs, cutsNs.getOrDefault(name, 0L));
       sample.lagsMs[i] = lagMs == null ? Float.NaN : Math.max(sample.lagsMs[i], lagMs.floatValue());
-      sample.rates[i] += lagMs == null || before == null || before[i] > matches[i] ? Float.NaN : 1e9f * (float) (matches[i] - before[i]) / (float) elapsedNs;
+      sample.rates[i] +=
+          lagMs == null || before == null || before[i] > matches[i]
+              ? Float.NaN
+              : 1e9f * (float) (matches[i] - before[i]) / (float) elapsedNs;
     });
   }
 
   private static long[] matches(ShardStatus shard, Map<String, Integer> rules) {
     long[] counts = new long[rules.size()];
-    shard.rules().forEach(rule -> counts[Objects.requireNonNull(rules.get(rule.rule()))] += rule.matches());
+    shard
+        .rules()
+        .forEach(rule -> counts[Objects.requireNonNull(rules.get(rule.rule()))] += rule.matches());
     return counts;
   }
 }

@@ -1,16 +1,16 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
-import java.util.function.Consumer;
+import io.slicewatch.server.http.Route;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.engine.VerdictJson;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.server.http.Route;
+import java.util.function.Consumer;
 
 /** One rule's events, verdicts and lag over time. */
 final class TrendRoutes {
@@ -23,7 +23,14 @@ final class TrendRoutes {
    *
    * @param partial whether there were too many verdicts to count them all
    */
-  record Trends(String from, String until, List<RuleSamples.Point> points, long[] violations, long[] suspects, long[] otherInconclusive, boolean partial) {}
+  record Trends(
+      String from,
+      String until,
+      List<RuleSamples.Point> points,
+      long[] violations,
+      long[] suspects,
+      long[] otherInconclusive,
+      boolean partial) {}
 
   private final ClusterAccess cluster;
 
@@ -37,18 +44,37 @@ final class TrendRoutes {
 
   private Answer trends(Call call) {
     String rule = Call.required(call.parameter("rule"), "rule");
-    long spanNs = TimeUnit.MINUTES.toNanos(Math.max(1, call.number("minutes", 60, RuleSamples.KEPT.toMinutes())));
-    long fromNs = Objects.requireNonNull(cluster.viewWithRules().services()).clock().nowNs() - spanNs;
+    long spanNs =
+        TimeUnit.MINUTES.toNanos(
+            Math.max(1, call.number("minutes", 60, RuleSamples.KEPT.toMinutes())));
+    long fromNs =
+        Objects.requireNonNull(cluster.viewWithRules().services()).clock().nowNs() - spanNs;
     List<RuleSamples.Point> points = cluster.ruleSamples().since(rule, fromNs);
     call.reserve(4L * PAGE_BYTES);
     long[] violations = new long[BUCKETS];
     long[] suspects = new long[BUCKETS];
     long[] others = new long[BUCKETS];
-    boolean isWhole = readVerdicts(rule, fromNs, verdict -> {
-      long[] counts = verdict.model().isViolation() ? violations : verdict.model().suspect() ? suspects : others;
-      counts[(int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS))]++;
-    });
-    return Answer.json(new Trends(VerdictJson.time(fromNs), VerdictJson.time(fromNs + spanNs), points, violations, suspects, others, !isWhole));
+    boolean isWhole =
+        readVerdicts(
+            rule,
+            fromNs,
+            verdict -> {
+              long[] counts =
+                  verdict.model().isViolation()
+                      ? violations
+                      : verdict.model().suspect() ? suspects : others;
+              counts[
+                  (int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS))]++;
+            });
+    return Answer.json(
+        new Trends(
+            VerdictJson.time(fromNs),
+            VerdictJson.time(fromNs + spanNs),
+            points,
+            violations,
+            suspects,
+            others,
+            !isWhole));
   }
 
   /** Shows each of a rule's verdicts from a time on, and tells whether there was time for all. */
@@ -59,7 +85,8 @@ final class TrendRoutes {
       VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
       for (byte[] bytes : page.batches()) {
         VerdictBatch batch = new VerdictBatch(bytes);
-        for (boolean isOfRule = VerdictBatch.ruleOf(bytes).equals(rule); isOfRule && batch.next(); ) {
+        for (boolean isOfRule = VerdictBatch.ruleOf(bytes).equals(rule);
+            isOfRule && batch.next(); ) {
           if (batch.timeNs() >= fromNs) {
             visitor.accept(batch);
           }

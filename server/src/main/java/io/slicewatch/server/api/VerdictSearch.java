@@ -187,7 +187,11 @@ final class VerdictSearch {
   }
 
   private boolean hasKeys(Verdict verdict) {
-    return !keys.isEmpty() && verdict.binding().entrySet().stream().map(key -> key.getKey() + "=" + key.getValue()).toList().containsAll(keys);
+    return !keys.isEmpty()
+        && verdict.binding().entrySet().stream()
+            .map(key -> key.getKey() + "=" + key.getValue())
+            .toList()
+            .containsAll(keys);
   }
 
   private boolean hasText(Verdict verdict) {

@@ -36,7 +36,9 @@ public final class Console {
           "settled.js",
           "gaps.js",
           "timeline.js",
-          "rules.js", "trends.js", "places.js",
+          "rules.js",
+          "trends.js",
+          "places.js",
           "lookup.js",
           "health.js");
   private static final Map<String, String> TYPES =
