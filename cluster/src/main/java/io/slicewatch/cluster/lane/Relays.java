@@ -6,9 +6,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Takes the posts that relay a log from outside, such as a Kafka partition.
@@ -24,9 +27,18 @@ final class Relays {
   private static final int UNNAMED = 0;
   private static final int NAMED = 16;
 
+  /** A log whose producers sample says so for a while ahead, so that it makes few gaps. */
+  private static final long MOST_SAMPLED_AHEAD_NS = TimeUnit.MINUTES.toNanos(15);
+
   private final Draft draft;
   private final PostedSources sources;
   private final Intake intake;
+
+  /**
+   * The gaps for sampling that this primary has logged, with their ends. Each batch of such a log
+   * repeats its gap, so that a new primary learns of it.
+   */
+  private final Map<Post.Loss, Long> samplings = new HashMap<>();
 
   Relays(Draft draft, PostedSources sources, Intake intake) {
     this.draft = draft;
@@ -98,12 +110,20 @@ final class Relays {
 
   /** A loss cannot be earlier than the log has promised, unless it is of records that are old. */
   private void record(Post.Loss loss, Source source, long promisedNs, long nowNs) {
+    if (samplings.containsKey(loss)) {
+      return;
+    } else if (loss.reason() == Gap.Reason.SAMPLED) {
+      samplings.values().removeIf(endNs -> endNs < promisedNs);
+      samplings.put(loss, Math.min(loss.untilNs(), nowNs + MOST_SAMPLED_AHEAD_NS));
+    }
     boolean isAhead = loss.fromNs() > nowNs + Protocol.MAX_AHEAD_NS;
     if (isAhead || (loss.isGuess() && loss.untilNs() <= promisedNs)) {
       // Those times are wrong, or the records are late. Any that is not late lies here.
       record(new Post.Loss(loss.reason(), loss.types(), 0, nowNs), source, promisedNs, nowNs);
     }
-    long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + Protocol.MAX_AHEAD_NS);
+    long aheadNs =
+        loss.reason() == Gap.Reason.SAMPLED ? MOST_SAMPLED_AHEAD_NS : Protocol.MAX_AHEAD_NS;
+    long untilNs = Math.clamp(loss.untilNs(), 1, nowNs + aheadNs);
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
     // A repeat of a loss that starts at the last promise may come when that has passed its end.
     boolean isLate = untilNs <= promisedNs && loss.fromNs() > 0;
@@ -114,7 +134,15 @@ final class Relays {
     }
   }
 
-  private static long earliestNs(Post post, Post.Relay relay) {
+  /** By type, until when its events are known to be sampled. That may lie in the future. */
+  Map<String, Long> sampledUntilNs() {
+    Map<String, Long> byType = new TreeMap<>();
+    samplings.forEach(
+        (loss, endNs) -> loss.types().forEach(type -> byType.merge(type, endNs, Math::max)));
+    return byType;
+  }
+
+  private long earliestNs(Post post, Post.Relay relay) {
     long earliestNs = Long.MAX_VALUE;
     for (Post.Part part : post.parts()) {
       long errorNs = requireNonNull(part.ownTimes()).errorNs();
@@ -123,7 +151,7 @@ final class Relays {
       }
     }
     for (Post.Loss loss : relay.losses()) {
-      earliestNs = Math.min(earliestNs, loss.fromNs());
+      earliestNs = samplings.containsKey(loss) ? earliestNs : Math.min(earliestNs, loss.fromNs());
     }
     return earliestNs;
   }
