@@ -20,8 +20,9 @@ A frame's arrival is the upper half of a reading: the moment that it was sent, a
 as the reading did.
 
 **A refusal costs what the old way did.** `SendAgain` carries the reading, so the frame has been the question, and the second one leaves as soon as it would have. So I thought that it needed no
-pause after a refusal. That holds for CPU and not for bytes: on a link throttled to 2 Mbit/s every record went twice, and alerts were 4.2 and 5.2 s late where they had been 2.9 and 3.2. A source now asks first
-while its last question was over 20 ms slower than usual.
+pause after a refusal. That holds for CPU and not for bytes: on a link throttled to 2 Mbit/s a source sends every record twice. It now asks first
+while its last timed frame was over 20 ms slower than usual. In one pair of fault checks with such a link, alert p99 had been 4.2 and 5.2 s, against 2.9 and 3.2 on lanes that were not crowded. But another run of the latter had 5.2 and 3.4,
+so what this change gains there is not known.
 
 **What had put this off** was that bounds in the spool are final, so a frame that is refused or lost would need a correction that outlives its process. Now the spool never has a bound that is not proved. A tentative
 record keeps its moment where its late bound and lift would be, and whoever sends it again, an adopter too, needs a reading first.

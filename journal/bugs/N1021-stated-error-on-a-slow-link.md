@@ -8,6 +8,6 @@ With [tentative frames](../tentative-frames.md) switched off there were 34. No v
 **Cause.** While every question for the time is slow to arrive, nothing proves that the host's clock has not stopped, so late bounds are as wide as the delay. That is right, and documented. But `stats().clockErrorNs()`, by which a client
 judges whether two events may race, assumed that the clock had run on. No client sees an event's own bound, so this was read from the code and shown in a test, and not in that run.
 
-**Fix.** It now covers the late bound of the last events that were confirmed.
+**Fix.** It now covers the late bound of the last events that were confirmed. The same check then passed once with tentative frames and once without.
 
 **Test.** `ErrorBoundTest.theStatedErrorCoversTheBoundsThatASlowLinkGives`.
