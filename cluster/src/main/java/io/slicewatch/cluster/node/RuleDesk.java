@@ -296,7 +296,7 @@ public final class RuleDesk implements Actor {
     Map<String, Boolean> hasPast = new HashMap<>();
     for (Rule rule : done.rules.rules()) {
       hasPast.put(
-          rule.name(), rule.triggers().stream().anyMatch(t -> typesBefore.contains(t.event())));
+          rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
     }
     List<RuleOutcome> outcomes =
         RuleChange.between(done.before, done.rules).stream()

@@ -99,7 +99,7 @@ final class Herald {
         && span.untilNs() >= rule.fromNs()
         && !(newest.fromNs() <= span.gap().fromNs()
             && newest.untilNs() > span.atNs()
-            && newest.rule().triggers().containsAll(rule.rule().triggers()));
+            && newest.heedsAllEventsOf(rule));
   }
 
   /** Tells of a late event, given the rule's gaps if it still knows them. */

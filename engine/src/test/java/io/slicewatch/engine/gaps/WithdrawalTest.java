@@ -17,6 +17,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which violations are taken back by news of a stretch that has been judged. */
 class WithdrawalTest extends Scenarios {
@@ -126,6 +127,65 @@ class WithdrawalTest extends Scenarios {
 
     assertThat(withdrawn("settled")).containsExactly("late 30", "gap 70");
     assertThat(verdicts("settled")).hasSize(3);
+  }
+
+  /** The new text has the same triggers, but hears nothing of the event that was looked up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andThoseOfAStoppedTextWhoseLookUpTheNewOneLacks(boolean hasKeys) {
+    String text =
+        """
+        event opened(user: key, login: key) event asked(user: key) event used%s
+        rule r per user { expect asked followed by used within 30s }
+        """;
+    RuleSet old =
+        RuleSet.compile(text.formatted("(login: key) with user from last opened by login within 1h"));
+    RuleSet edited = RuleSet.compile(text.formatted("(login: key, user: key)"));
+    replaceAt100AndStopAt200(old, edited);
+    Map<String, Object> ann = Map.of("user", "ann", "login", "s");
+    trace.event(10, "asked", Map.of("user", "bob")).event(90, "asked", ann);
+    lateFrom105("opened", ann, hasKeys);
+    trace.event(110, "used", ann);
+
+    assertThat(verdicts("r")).anyMatch(verdict -> verdict.startsWith("bob 40"));
+    assertThat(withdrawn("r")).containsExactly("ann 120");
+  }
+
+  /** Each new text has the same triggers, but the late event matters less to it. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', 'expect no used after asked for 1s', true",
+    "'', 'expect no used after asked for 1s', false",
+    "'if n > 5', 'expect asked followed by used within 30s', true",
+    "'if n > 5', 'expect asked followed by used within 30s', false"
+  })
+  void andThoseOfAStoppedTextToWhichTheEventMattersMore(
+      String condition, String body, boolean hasKeys) {
+    String text = "event asked(k: key) event used(k: key, n: int) %s rule r per k { %s }";
+    RuleSet old = RuleSet.compile(text.formatted("", "expect asked followed by used within 30s"));
+    replaceAt100AndStopAt200(old, RuleSet.compile(text.formatted(condition, body)));
+    trace.event(90, "asked", Map.of("k", "ann"));
+    lateFrom105("used", Map.of("k", "ann", "n", 1L), hasKeys);
+
+    assertThat(withdrawn("r")).containsExactly("ann 120");
+  }
+
+  private void replaceAt100AndStopAt200(RuleSet old, RuleSet edited) {
+    program =
+        Program.of(
+            List.of(
+                AppliedRules.always(old),
+                new AppliedRules(edited, at(100), Set.of()),
+                new AppliedRules(edited, at(200), Set.of(), Set.of(0), null, true)),
+            0);
+  }
+
+  private void lateFrom105(String type, Map<String, Object> fields, boolean hasKeys) {
+    if (hasKeys) {
+      trace.event(105, type, fields).arrivingAt(500);
+    } else {
+      trace.notice(new Stretch(at(500), silent(105, type), at(106)));
+    }
   }
 
   private void removeAt(int second) {

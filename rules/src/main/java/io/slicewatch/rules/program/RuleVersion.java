@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
@@ -234,6 +235,17 @@ public final class RuleVersion {
 
   public boolean hasLookups() {
     return !written.lookups().isEmpty();
+  }
+
+  /** Whether it gets each event that another version does, and can be changed by it if that can. */
+  public boolean heedsAllEventsOf(RuleVersion other) {
+    return written.lookups().equals(other.written.lookups())
+        && written.triggers().containsAll(other.written.triggers())
+        && other.written.triggers().stream().filter(other::isChangedBy).allMatch(this::isChangedBy);
+  }
+
+  private boolean isChangedBy(Trigger trigger) {
+    return written.feedsWindow(trigger) || Handover.changes(written, trigger);
   }
 
   public boolean hasWindowsOrLookups() {

@@ -12,6 +12,8 @@ import io.slicewatch.rules.TeamNames;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,28 @@ class TeamRulesTest {
     assertThat(refusal("ledger", PAY + " rule cards.fake per id { state s { on pay fail \"x\" } }"))
         .contains("write 'rule fake'");
     applied("ledger", PAY.replace("int)", "int, note: optional text)"));
+  }
+
+  @Test
+  void aTeamIsToldOfThePastOfAnEventThatItsRuleOnlyLooksUp() {
+    applied("ledger", "event opened(user: key, login: key)");
+    rig.run(2);
+    EventSchema opened = RuleSet.compile("event opened(user: key, login: key)").event("opened");
+    new Application(rig.cluster, "desk", List.of(opened), 1 << 16, 0)
+        .emit("opened", Map.of("user", "ann", "login", "s"));
+    rig.run(3);
+    String text =
+        """
+        event used(login: key) with user from last opened by login within 1h
+        rule once per user { expect used at most once in any 1h }
+        """;
+
+    Message reply = apply("cards", text, false);
+
+    assertThat(((Reply.Applied) reply).rules())
+        .filteredOn(Reply.RuleOutcome::pastIsGap)
+        .extracting(Reply.RuleOutcome::rule)
+        .containsExactly("cards.once");
   }
 
   @Test
@@ -131,10 +155,14 @@ class TeamRulesTest {
   }
 
   private Message apply(String team, String text) {
+    return apply(team, text, true);
+  }
+
+  private Message apply(String team, String text, boolean isFresh) {
     Map<String, String> files = Map.of(TeamNames.fileOf(team, "main.rules"), text);
     return rig.operator
         .await(
-            new Request.ApplyRules(files, List.of(), true, true, false, null, new Author(team, "")))
+            new Request.ApplyRules(files, List.of(), true, isFresh, false, null, new Author(team, "")))
         .orElseThrow();
   }
 }
