@@ -18,7 +18,7 @@ With a real Debezium, an envelope needed four options, a delete was a gap for it
 A change's identity is all of `source` but the members that describe the connector, with its operation and rows. Listing the members that make a position would need a list for each database, and one that was missed would drop real changes.
 The position alone is not enough either: an update of a primary key is a delete and an insert at one position.
 
-Wrapped events in a file go through a filter that writes them as lines (`Unwrapper`). It runs on one thread, with a general parser. Teaching the parallel scanner about envelopes would be faster, and would put rare cases in its hottest loop.
+Wrapped events in a file go through a filter that writes them as lines (`Unwrapper`). It runs on one thread, with a general parser. In one run on a busy machine, `check` took 6.3 s for a million wrapped events, of 148 MB, and 1.9 s for the same as lines. Teaching the parallel scanner about envelopes would be faster, and would put rare cases in its hottest loop.
 The format is not guessed, since an event may well have one member or an `op`. The error names the option.
 
 ## Test

@@ -58,8 +58,10 @@ final class Pieces {
         break;
       }
       if (length > MAX_RECORD_BYTES) {
+        boolean mayWrap = !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
+        String advice = mayWrap ? ". If one member holds the events, name it with --events-in" : "";
         throw new TraceException(
-            "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB");
+            "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB" + advice);
       }
       wanted = Math.min(2 * wanted, MAX_RECORD_BYTES + 1);
       piece.bytes = piece.bytes.length < wanted + PADDING ? room(piece.bytes, wanted) : piece.bytes;

@@ -63,7 +63,7 @@ class WrappedEventsTest {
             + PING
             + "}";
 
-    assertThat(file.length()).isGreaterThan(Pieces.MAX_RECORD_BYTES);
+    assertThatThrownBy(() -> read(file, null, false)).hasMessageContainingAll("8 MiB", "--events-in");
     assertThat(read(file, "Records", false)).hasSize(120_001).allMatch(PINGED::equals);
   }
 
