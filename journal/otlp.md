@@ -15,9 +15,11 @@ The command relays like a Kafka partition, so positions, promises and gaps are t
 |---|---|
 | A gap with each batch | Five gaps a second, and each is a verdict for each rule |
 | A source that never promises | One open gap. But rules first stall for the source wait, `status` shows a fault, and every suspect is kept for the source's return |
-| **A gap that reaches 10 minutes ahead, and is renewed** | Chosen. It has the new cause `sampled`. The engine needed nothing else, since it already knows which failures a gap cannot avert |
+| **A gap that reaches 10 minutes ahead, and is renewed** | Chosen. It has the new cause `sampled`. The engine already knows which failures a gap cannot avert |
 
 A shard that has lost both copies starts with no record of that gap, and would have taken the feed for complete until the next one. So every batch repeats it, a lane's primary logs it once, and tells such a shard.
+
+Dismissing all gaps at first turned every such suspect into a violation, and left the feed undoubted for the rest of the 10 minutes. Now none is kept for release, and the next batch logs the gap again (`SampledFeedTest`).
 
 At first a record could be of any declared type, as in Kafka. But an SDK sends every span, and one that is named like an emitter's event would have counted twice. Only the listed types are read.
 

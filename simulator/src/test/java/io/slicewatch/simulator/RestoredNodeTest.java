@@ -112,11 +112,10 @@ class RestoredNodeTest extends ClusterScenario {
         .hasSize(CASES);
   }
 
-  /** The feed's receiver repeats its gap in each batch, as the otlp command does. */
   @Test
   void soDoesTheGapOfASampledFeed() {
     long untilNs = source.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
-    relayEverySecond(new Post.Loss(Gap.Reason.SAMPLED, List.of("capture"), 0, untilNs));
+    relayEverySecond(untilNs);
     loseAndRestore(() -> {});
     vouch();
 
@@ -130,18 +129,9 @@ class RestoredNodeTest extends ClusterScenario {
         .hasSize(CASES);
   }
 
-  private void relayEverySecond(Post.Loss loss) {
-    Post.OwnTimes times = new Post.OwnTimes(0, source.clusterTimeNs(), false, loss.types());
-    Post batch =
-        new Post(
-            List.of(RuleSet.compile(RULES).event("capture")),
-            List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
-            new byte[0],
-            null,
-            new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
-    operator.ask(
-        PostDesk.address(restored.id()), new PostDesk.Submit(batch, false, false, 0, 0), _ -> {});
-    world.schedule(Duration.ofSeconds(1).toNanos(), () -> relayEverySecond(loss));
+  private void relayEverySecond(long untilNs) {
+    operator.ask(PostDesk.address(restored.id()), SampledFeedTest.batch(source.clusterTimeNs(), untilNs), _ -> {});
+    world.schedule(Duration.ofSeconds(1).toNanos(), () -> relayEverySecond(untilNs));
   }
 
   @Test

@@ -45,6 +45,7 @@ final class Pieces {
 
   /** Fills in the next piece. An error's line is counted from the start of that piece. */
   void next(Piece piece) throws IOException {
+    boolean isFirst = format == null;
     int length = rest.length;
     int wanted = length + pieceBytes;
     piece.bytes = piece.bytes.length < wanted + PADDING ? room(rest, wanted) : piece.bytes;
@@ -58,7 +59,7 @@ final class Pieces {
         break;
       }
       if (length > MAX_RECORD_BYTES) {
-        boolean mayWrap = !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
+        boolean mayWrap = isFirst && !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
         String advice = mayWrap ? ". If one member holds the events, name it with --events-in" : "";
         throw new TraceException(
             "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB" + advice);

@@ -64,9 +64,8 @@ final class Posts {
     this.relays = new Relays(draft, sources, intake);
   }
 
-  /** See {@link Relays#sampledUntilNs()}. */
-  Map<String, Long> sampledUntilNs() {
-    return relays.sampledUntilNs();
+  Relays relays() {
+    return relays;
   }
 
   /**

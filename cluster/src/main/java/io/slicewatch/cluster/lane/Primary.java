@@ -214,6 +214,7 @@ final class Primary implements ClientListener {
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         postTrouble.dismissed(dismiss.gapId());
         if (dismiss.gapId() == Gap.ALL) {
+          posts.relays().logSamplingsAgain();
           postWatermark.forgetOverdueNodes();
         }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
@@ -253,7 +254,7 @@ final class Primary implements ClientListener {
     if (!rollback.isFilling()) {
       long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
       LaneMessage answer =
-          new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps(), posts.sampledUntilNs());
+          new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps(), posts.relays().sampledUntilNs());
       afterCommit(() -> context.send(copy, answer));
     }
   }

@@ -134,6 +134,11 @@ final class Relays {
     }
   }
 
+  /** A dismissal of all gaps so far does not say that a feed has stopped sampling. */
+  void logSamplingsAgain() {
+    samplings.clear();
+  }
+
   /** By type, until when its events are known to be sampled. That may lie in the future. */
   Map<String, Long> sampledUntilNs() {
     Map<String, Long> byType = new TreeMap<>();

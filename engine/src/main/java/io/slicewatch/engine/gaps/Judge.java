@@ -447,11 +447,10 @@ final class Judge implements Case.TimerListener {
 
   /** Dismissing such a gap says that it is over, not that nothing happened in it. */
   private static boolean heldEvents(Stretch stretch) {
-    Gap.Reason reason = stretch.gap().reason();
-    return reason == Gap.Reason.PAST
-        || reason == Gap.Reason.FORGOTTEN
-        || reason == Gap.Reason.OVERFLOW
-        || stretch.isMassLoss();
+    return switch (stretch.gap().reason()) {
+      case PAST, FORGOTTEN, OVERFLOW, SAMPLED -> true;
+      default -> stretch.isMassLoss();
+    };
   }
 
   private boolean owns(Binding binding) {
