@@ -37,6 +37,8 @@ public final class Console {
           "gaps.js",
           "timeline.js",
           "rules.js",
+          "trends.js",
+          "places.js",
           "lookup.js",
           "health.js");
   private static final Map<String, String> TYPES =
