@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
-import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -14,7 +13,6 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
@@ -23,7 +21,6 @@ import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,7 +127,10 @@ class RestoredNodeTest extends ClusterScenario {
   }
 
   private void relayEverySecond(long untilNs) {
-    operator.ask(PostDesk.address(restored.id()), SampledFeedTest.batch(source.clusterTimeNs(), untilNs), _ -> {});
+    operator.ask(
+        PostDesk.address(restored.id()),
+        SampledFeedTest.batch(source.clusterTimeNs(), untilNs),
+        _ -> {});
     world.schedule(Duration.ofSeconds(1).toNanos(), () -> relayEverySecond(untilNs));
   }
 

@@ -2,12 +2,11 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
@@ -51,7 +50,9 @@ class SampledFeedTest extends ClusterScenario {
       }
     }
 
-    assertThat(subscriber.violations()).extracting(v -> v.binding().get("case")).containsExactly("planted");
+    assertThat(subscriber.violations())
+        .extracting(v -> v.binding().get("case"))
+        .containsExactly("planted");
     assertThat(subscriber.verdicts())
         .filteredOn(Verdict::suspect)
         .extracting(v -> v.binding().get("case"))
@@ -61,8 +62,11 @@ class SampledFeedTest extends ClusterScenario {
   /** As the API does it, at a frontier that every lane has reached. */
   private void dismissAll() {
     List<LaneStatus> lanes = askLanes(new LaneMessage.Query(false), LaneStatus.class);
-    LaneFrontier logged = lanes.stream().map(LaneStatus::frontier).reduce(LaneFrontier::and).orElseThrow();
-    var _ = askLanes(new LaneMessage.Dismiss(Gap.ALL, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
+    LaneFrontier logged =
+        lanes.stream().map(LaneStatus::frontier).reduce(LaneFrontier::and).orElseThrow();
+    var _ =
+        askLanes(
+            new LaneMessage.Dismiss(Gap.ALL, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
   }
 
   private <T> List<T> askLanes(LaneMessage question, Class<T> answer) {
@@ -76,10 +80,13 @@ class SampledFeedTest extends ClusterScenario {
   static PostDesk.Submit batch(long promiseNs, long untilNs) {
     Post.Loss loss = new Post.Loss(Gap.Reason.SAMPLED, List.of("capture"), 0, untilNs);
     Post.OwnTimes times = new Post.OwnTimes(0, promiseNs, false, loss.types());
-    Post post = new Post(
-        List.of(RuleSet.compile(RULES).event("capture")),
-        List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
-        new byte[0], null, new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
+    Post post =
+        new Post(
+            List.of(RuleSet.compile(RULES).event("capture")),
+            List.of(new Post.Part("otlp", Post.Numbering.CLIENT, 1, 0, times, List.of())),
+            new byte[0],
+            null,
+            new Post.Relay(0, 0, false, List.of(loss), Set.of(), null, null));
     return new PostDesk.Submit(post, false, false, 0, 0);
   }
 }

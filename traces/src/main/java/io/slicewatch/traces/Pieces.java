@@ -59,7 +59,8 @@ final class Pieces {
         break;
       }
       if (length > MAX_RECORD_BYTES) {
-        boolean mayWrap = isFirst && !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
+        boolean mayWrap =
+            isFirst && !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
         String advice = mayWrap ? ". If one member holds the events, name it with --events-in" : "";
         throw new TraceException(
             "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB" + advice);

@@ -63,7 +63,8 @@ class WrappedEventsTest {
             + PING
             + "}";
 
-    assertThatThrownBy(() -> read(file, null, false)).hasMessageContainingAll("8 MiB", "--events-in");
+    assertThatThrownBy(() -> read(file, null, false))
+        .hasMessageContainingAll("8 MiB", "--events-in");
     assertThat(read(file, "Records", false)).hasSize(120_001).allMatch(PINGED::equals);
   }
 
