@@ -295,8 +295,7 @@ public final class RuleDesk implements Actor {
     Program present = programs.of(done.base, done.base.inForce().number());
     Map<String, Boolean> hasPast = new HashMap<>();
     for (Rule rule : done.rules.rules()) {
-      hasPast.put(
-          rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
+      hasPast.put(rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
     }
     List<RuleOutcome> outcomes =
         RuleChange.between(done.before, done.rules).stream()

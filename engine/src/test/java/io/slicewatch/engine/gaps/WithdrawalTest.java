@@ -139,7 +139,8 @@ class WithdrawalTest extends Scenarios {
         rule r per user { expect asked followed by used within 30s }
         """;
     RuleSet old =
-        RuleSet.compile(text.formatted("(login: key) with user from last opened by login within 1h"));
+        RuleSet.compile(
+            text.formatted("(login: key) with user from last opened by login within 1h"));
     RuleSet edited = RuleSet.compile(text.formatted("(login: key, user: key)"));
     replaceAt100AndStopAt200(old, edited);
     Map<String, Object> ann = Map.of("user", "ann", "login", "s");

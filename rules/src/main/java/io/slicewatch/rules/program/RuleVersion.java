@@ -1,9 +1,9 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.Lingering;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;

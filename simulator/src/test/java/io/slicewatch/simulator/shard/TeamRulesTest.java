@@ -8,11 +8,11 @@ import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.TeamNames;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.List;
@@ -162,7 +162,8 @@ class TeamRulesTest {
     Map<String, String> files = Map.of(TeamNames.fileOf(team, "main.rules"), text);
     return rig.operator
         .await(
-            new Request.ApplyRules(files, List.of(), true, isFresh, false, null, new Author(team, "")))
+            new Request.ApplyRules(
+                files, List.of(), true, isFresh, false, null, new Author(team, "")))
         .orElseThrow();
   }
 }
