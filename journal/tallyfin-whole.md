@@ -34,3 +34,70 @@ With the sieve off, `5a3cb8d` cost **1.15** times the release, by medians.
 | `CORES=4 KILL_AFTER=57`, `--rate 1000000 --sources 40000 --warmup 30 --seconds 60` | Right. **p99 12.6 s**, the latest alert 16.8 s, and 8.3 s to be accepted. p99 was 1.0 s again 35 s after the kill, and 6.4 s from the cold start. 9.13 CPU-s per million, and the load 9.3. Shards 4.10 cores, logs 2.83. 53 bytes an instance |
 | `CORES=4`, `--rate 1000000 --sources 20000 --warmup 30 --seconds 60 --profile stragglers` | Right. p99 13.1 s, and at worst 18.8 s. **2.9 s for the 53% that no overdue source could change** (the aim is 2), and **9.0 s from its return** for the others (1). 8.51 CPU-s per million, and 7 moves |
 | The same, `--profile churn` | **Behind:** p99 rose to 12.7 s after the first lost host, came back to 1.0 s, and then rose to 44 s at 120 s. Cut off at 200 s. The nodes used 15.1 cores at 35 s, and 8.0 at 90 s while 30 s behind. 8 moves. Sources were told "the cluster is not ready for new sources", and the load itself was about 43 s late. The host was quiet. Not traced |
+
+## 3. Finding the limit
+
+From here on the command is `CORES=3 bench/summary --sources 40000`, and two commits run alternately, three times each. A run that fell 10 to 20 s behind was *stopped*, with its verdicts unchecked. *Waited* is the CPU time for which
+the machine waited for its host in one run, beside about 1,000 s used.
+
+| Commits | Load | Outcome | Waited, s |
+|---|---|---|---|
+| `8f41992`; `e09c448` | 2M from cold | All stopped within 31 s, and both commits alike: p99 by 5 s was about 7, 10, 13 and 16 s. Shards had 5.0 to 6.1 cores | 0 to 3 |
+| `8f41992`; `7322b6d` | 400,000 for 25 s, then 2M | All stopped within 21 s of the step. At 400,000 the logs' threads already took 2.7 to 3.4 cores, and 1.8 with the release's shared senders | 35 to 375 |
+| `cd2e91f`; `ba1e6fc`, a larger young generation | 400,000 for 15 s, then 2M | All stopped. Thousands accepted a second: 1,146, 1,117, 27; 1,180, 769, 1,222. The 27 and the 769 were during a cut | 49 to 241 |
+| `1329cd1`; `ad3a476` | 2M from cold | All stopped, and says nothing: the host was starved | 494 to 2,382 |
+| `1329cd1`; `6a8628d`, with tentative frames | 2M from cold | All stopped. Accepted 221, 1,015, 847; 1,066, 1,249, 930 | 12 to 94 |
+| `1e029c2`; `b1d6b84`, default inlining and two optimising compilers | 800,000 for 25 s, then 2M for 20 s | Accepted 939, 1,962, 2,132; 1,412, 1,458, 1,996. The last of each was right, at 4.78 and 5.27 CPU-s per million and p99 of 1.67 and 1.54 s. The other four were stopped | 11 to 122 |
+| `369b356`; `c249d72`, with the warm-up | 2M from cold, for 50 s | Stopped at 19 and 16 s, and right with p99 10.8 s at 5.37; right with p99 6.3 s at 5.60, and stopped at 22 and 41 s | 41 to 297 |
+
+**Wrong guesses.** That the load filled its 20 cores: it took 11 to 16. That the hot account's thread was the limit: its range lagged no more than the others. That it was all a feedback loop, and then that it was all plain cost: it was both.
+
+Two profiles on a shared machine told them apart. At 1.5M events/s from 12,000 sources, keeping up, an event cost 3.77 µs, of which shards 2.17 (right, p99 1.32 s). At 2M from 40,000, stopped 22 s behind, shards spent 13% on spilling input,
+beside 0.7 core of the disk's threads, and 31% in windows made large by wide bounds. So a cluster at four fifths of its cores never worked off what it lost in ten cold seconds.
+
+## 4. What each change gained
+
+The largest gains were in [the sieve](sieve.md) and [the lanes](node-cost.md), and were not timed apart here. These are the changes that only the whole load called for.
+
+| Change | Why | By itself |
+|---|---|---|
+| A young generation of up to 1.5 GiB, not 0.5, and a first heap of 15% of the memory, not 4% | Batches live for a second, and were copied at each collection | The collector took 0.14, 0.36 and 0.07 cores, not 1.05, 0.65 and 0.61 |
+| No cut for work while the cores are fuller than the range's thread, and a lower forecast for a step | Cold code makes every range look too large. Pieces read the log again, just when nothing is spare | Not timed alone. In section 5, the run with no cut had a worst p99 of 1.9 s, and those with one 5.7 and 4.8 |
+| Up to 64M rows in a range on nodes of 16 GiB, not 16M | 215M rows would have had each of six ranges cut twice while it grew, and small windows cost the sieve more | Not timed alone. A lost copy is now rebuilt in larger pieces, which has not been timed either |
+| `CompilerWarmUp`: a large node routes and checks 2.4M made-up events as it starts, for about 9 CPU-s | A node compiles 2,700 methods with the optimising compiler, which takes about 10 CPU-s | In the first 10 s the compilers took 2.1, 2.0 and 2.2 cores, against 1.8, 2.3 and 2.8. p99 in the third 5 s was 7.8, 9.7 and 7.8 s, against 12, 13 and 8.4: a gain, but within the spread. It helps only if load comes some 10 s after the start, as it does while a fleet connects. A node that restarts under load gains nothing |
+
+**JVM options that lost.** Two twin nodes ran at once on four shared cores, one with the option, at 200,000 events/s for 40 s from cold. One run each, in CPU-s, with the option and without. Equal options gave 11.9 and 11.9 for shards, and 6.1 and 6.7 for the compiler.
+
+| Option | Shards | Optimising compiler | |
+|---|---|---|---|
+| No traps for unseen branches | 13.4; 12.7 | 6.1; 6.8 | Few methods are compiled twice anyway |
+| Most loop optimisations off | 11.7; 11.4 | 5.6; 6.4 | |
+| Twenty times the calls before optimising | 14.3; 12.5 | 4.8; 7.5 | |
+| Later profiling | 11.6; 11.2 | 5.8; 6.8 | |
+| Three optimising compilers | 11.4; 11.3 | 6.4; 6.5 | |
+| No quick compiler | 16.2; 12.2 | 7.8; 7.6 | |
+| Only the quick compiler | 20.9; 11.8 | 0; 6.8 | |
+| An ahead-of-time cache from a loaded node | 10.7; 12.1 | 5.3; 6.7 | The best, but nothing in the first 5 s, and a build would have to run a cluster |
+| The parallel collector | 11.6; 11.7 | 5.7; 6.5 | |
+| The serial collector | 12.3; 11.4 | 6.0; 6.6 | Pauses of 0.38 s |
+| A heap touched in advance | 11.7; 12.0 | 6.2; 6.6 | Worth another look. In the first run on a new virtual machine, collectors spent up to 1.7 cores in the kernel, probably on first touches |
+
+Default inlining, in section 3, doubled the compiler's time for a minute, with no gain in shards that could be seen.
+
+## 5. The whole load is carried
+
+`8f41992` and `9ac1a27`: `--rate 2000000 --warmup 210 --seconds 30`, from cold, with a new seed each time. The release was stopped 20 s behind at 25, 35 and 31 s. All three runs of `9ac1a27` were right, and reached 215M instances.
+[The figures](../docs/performance.md#the-whole-load) are in the manual. The machine waited 7, 3 and 203 s beside over 4,000, so this host was calmer than most in section 3, and part of the gain may be that.
+
+| Cores at full state | Shards | Logs | Peers | Disk | Compiler | All |
+|---|---|---|---|---|---|---|
+| First run, which cut at 2 and 190 s and moved twice | 3.81 | 2.01 | 0.45 | 0.14 | 0.05 | 6.7 |
+| Second, which cut at 3 s | 3.34 | 2.01 | 0.42 | 0.13 | 0.04 | 6.1 |
+| Third, with no step | 3.10 | 1.89 | 0.39 | 0.12 | 0.04 | 5.7 |
+
+## 6. Cost
+
+[The manual](../docs/performance.md#against-the-last-release) has the runs of `8f41992` and `c15f38d`. Cores, for the release and then for now: shards 4.48 and 4.84, and 1.54, 1.51 and 1.68; logs 1.44 and 1.55, and 1.07, 1.05 and 1.19;
+peers 0.33 and 0.26; the compiler 0.27 and 0.29. The worst p99 of the first 10 s was 1.9 and 4.6 s, and 1.2, 0.87 and 1.1. The release's first run was stopped 20 s behind, while the machine waited 239 s.
+
+The same command had given 6.97, 7.39 and 6.76 for the release against 5.24, 5.43 and 5.75 for `db99842`, the first commit with the sieve: 0.78. Before the sieve, with `CORES=5 --warmup 30 --seconds 40`, it gave 8.2, 6.6 and 6.6 against 7.0, 6.6 and 6.7 for `1450ddc`.
