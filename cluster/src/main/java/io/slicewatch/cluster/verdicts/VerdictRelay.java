@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a node's verdicts into the verdict log, across any failover. The agent starts one on every
- * node. It runs apart from the shards, because a shard in a storm reads no reply until its turn ends.
+ * node. It runs apart from the shards, because a shard in a storm reads no reply until its turn
+ * ends.
  *
  * <p>Each rule has its own queue, and the queues take turns at a small window. So a storm of one
  * rule's verdicts puts at most one window in front of another rule's. A small batch does not wait

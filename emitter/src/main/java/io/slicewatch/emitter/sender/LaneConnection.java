@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * their tick.
  *
  * <p>A node that is paused or cut off closes no socket. But each session asks for an
- * acknowledgement every 1 to 2.5 s, and when one is overdue the directory is asked who the
- * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
- * With a {@link Standby} there is no need to ask at first, since the backup tells if it takes over.
+ * acknowledgement every 1 to 2.5 s, and when one is overdue the directory is asked who the primary
+ * is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting. With a
+ * {@link Standby} there is no need to ask at first, since the backup tells if it takes over.
  *
  * <p>If the primary does not even tell the time, the fault may lie between here and there, or its
  * node may have no room for more connections. Another node is then asked to pass the connection on,

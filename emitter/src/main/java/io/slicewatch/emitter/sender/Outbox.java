@@ -167,7 +167,8 @@ final class Outbox {
         && sealer.canSealTentatively(nowNs)
         && (!hasUnsent()
             || isOutOfCredit(creditNs)
-            || (creditNs >= time.fromMonotonic(nowNs) && !isLinkSlow
+            || (creditNs >= time.fromMonotonic(nowNs)
+                && !isLinkSlow
                 && reader.tailPosition() - next.position() <= MOST_TENTATIVE_BYTES));
   }
 
