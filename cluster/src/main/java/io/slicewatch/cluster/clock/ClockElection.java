@@ -75,7 +75,8 @@ final class ClockElection {
   void count(int node, ClockVote vote, long notBeforeNs, long nowNs) {
     long halfTripNs = (nowNs - notBeforeNs) / 2;
     long patienceNs = Math.clamp((nowNs - startedNs) / PATIENCE_DIVISOR, PROMPT_NS, SLOWEST_NS);
-    if (2 * halfTripNs <= patienceNs) {
+    // A trip is negative if the voter's clock has jumped ahead meanwhile.
+    if (2 * Math.abs(halfTripNs) <= patienceNs) {
       long castNs = nowNs - halfTripNs;
       Result result =
           new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), false);

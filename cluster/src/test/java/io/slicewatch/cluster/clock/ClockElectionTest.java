@@ -72,6 +72,17 @@ class ClockElectionTest {
   }
 
   @Test
+  void aVoteThatSpansAJumpOfItsNodesClockAddsNoError() {
+    ClockElection election = new ClockElection(0, -3000 * MS);
+    election.count(0, vote(Basis.CORRECTED, 0, 2), 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 2), 0, 0);
+    election.count(2, vote(Basis.CORRECTED, 0, 2), 30_000 * MS, 0);
+    ClockElection.Result result = Objects.requireNonNull(election.result(List.of(0, 1, 2), 0));
+    assertThat(result.offsetNs()).isEqualTo(OFFSET_NS);
+    assertThat(election.shiftNs(result)).isZero();
+  }
+
+  @Test
   void ofTwoVotesThatRestOnWitnessesAloneTheLaterWins() {
     assertThat(mistakeOf(vote(Basis.CORRECTED, -4400, 27), vote(Basis.CORRECTED, 0, 35))).isZero();
   }
