@@ -150,3 +150,16 @@ No finished run had a false or missing alert.
 - **The figure has a cliff.** It counts events up to the judged time, so it is near zero if one range stands at the overload's start. That pair accepted 10.5M and 10.3M events, and was 42 and 40 s behind at the end.
 - **The load costs about a fifth more.** `RecentTags.remember` has 14% of its samples. In that pair it fell 5.1 s behind its plan, against 0.3 s. That may be why busy cores differ, but it is not proved.
 - **Not tested:** whether it matters that a rule in a storm now holds back no lane until it is 30 s behind. The bytes an instance are unexplained too: the busy pair had 92 before and 77 after.
+
+## What else a backlog costs
+
+**Readings of the clock.** A node takes the time that a question waited in its socket out of the round trip. It kept a tenth of that wait for fear of a slewed clock, and all of it after any preemption.
+In a cold start of 12,000 sources on two cores, 3,600 of 27,000 questions kept over 10 ms that way, and 700 over 30 ms. The wait is now checked against the raw monotonic clock. The effect was not measured.
+
+**Wrong guess: wide bounds alone make a cluster collapse.** With a tenth of 2,000 sources given bounds of up to 300 ms, three cores still caught up at 440,000 to 480,000 events a second, with none idle.
+
+**Spills.** With 40,000 sources at 2 million events a second, a cluster that was behind spent 13% of its shards' time, and 0.7 of a core more, on spilling its input.
+A copy that is behind has all of its lanes' windows in its inbox, and those were larger than the inbox may be. So it sorted each window to disk and read it back a second later.
+What has arrived and is not yet acknowledged now counts against the window only. The two together have the same bound as before.
+
+**Left.** In that profile 31% of the shards' time was in windows made large by wide bounds, which fall out of the processor's cache. One source in 40,000 is enough to widen a window. Lanes spent 7% on routing entries again from disk.

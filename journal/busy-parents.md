@@ -53,4 +53,11 @@ the stock, heartbeats and locks, at 21 to 45 CPU-s per million. For the latest p
 
 - Events of a parent that race with none of its others, because they have one source or commute, are not counted. A child that races with one is still replayed with all those of its stretch, at about 1.5 µs each.
 - A child that no event is sure to end, and whose life has no bound, keeps its mark for ever. Marks go to disk.
-- Nothing was removed to make room for this. The short cuts that could go, such as `Overlaps` and `DueKeys`, are what keeps races cheap where no sieve runs.
+- Nothing was removed to make room for this. The short cuts `Overlaps`, `DueKeys` and `HashFilter` went later, since the sieve now does their job. What that costs a rule that is not sieved was not measured.
+
+## Variables that nothing reads
+
+A parent that sets a variable made each order of its events a scenario of its own, though no later line read the variable. Now the search resets the variables in states from which none is ever read, so those scenarios merge.
+At 20,000 events a second on three nodes, with bounds of 50 ms, such a rule's p99 fell from 4,641 ms to 606, and the cost from 91 CPU-s per million events to 32.
+
+Ten dear rules were each run once beside a cheap one. At 5 ms every p99 was under 0.7 s. At 50 ms all were under 2 s, but one that keeps a key's latest value only just: 1.85 s.

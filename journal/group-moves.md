@@ -43,3 +43,8 @@ other's lists out of date. Only one of them at a time may have moved groups, and
 meanwhile. Once that has cost as much as there are moved rows, those are rewritten and the turn passes, so a small account
 cannot keep a large organisation slow. Large parents of both kinds that alternate still cost by children. Nested groups
 would fix that, and we did not build them.
+
+## Guards on the children's numbers
+
+A parent's guard such as `if held > limit` took a step for each child, to find that it held for none. A group now keeps the least and greatest of each number (`GroupGuards`), and a guard that those decide moves or skips the whole group.
+A `set` still takes a step for each child, since a child's weight in the digest depends on its variables.

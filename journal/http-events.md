@@ -81,3 +81,15 @@ One inexact amount refused a post of three payments, and all three then timed ou
 
 Without numbers or a key, only its content says that a post is a mended one. A single refused deposit followed by another deposit
 to the same account must stay a gap, so the new post has to repeat at least one right line, and all of them.
+
+## Cheaper single posts
+
+A profile of single posts showed the messages between the desk and the lane, the notes in each log entry, and a timer for each call. Those messages and notes now have compact forms, a source's declaration is cached, and callers share one timer.
+
+| Three nodes of one core, with a profiler | Posts/s | Connections | CPU-s per million |
+|---|---|---|---|
+| Before | 8,500 | 600 | 160 to 170 |
+| After | 24,000 | 3,000 | 85 to 90 |
+
+The loads differ, and a higher rate makes larger batches, so not all of that gain is the code's. The target of 50 is not met.
+Of what is left, the port's thread takes 42%, half of it in `recv` and `writev`, the lane 17%, the request's virtual thread 12% and the desk 8%. Handling small posts on the port's thread would be the next try.

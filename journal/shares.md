@@ -38,6 +38,11 @@ An ended child now goes if its parent's case would give it the same again. `chec
 
 **A wrong guess.** The first version also demanded that both blame the same drops, and gained nothing: a child blames only those of its own life.
 
+## Memory
+
+One rule's instances could fill a copy, and then lanes refused every rule's events until somebody acted. Now the rule with over three quarters of a full copy's instances is suspended after 60 s (`ShareOfMemoryTest`).
+Equal fixed shares were not built: most clusters have one large rule, which should have the room that the others leave.
+
 ## Left
 
-Rules have no shares of memory. A live child in doubt still takes a step for each of its parent's events.
+Intake stops during those 60 s, and for good if two rules fill the memory together. Instances are counted, not their bytes. A live child in doubt still takes a step for each of its parent's events.

@@ -24,6 +24,6 @@ clear what the hearing has picked. And a hearing is dropped if gaps have come to
 **Cost.** An adjourned rule holds a copy of its window, and its window is sorted again in each turn.
 
 **Children with events of their own** were each replayed with all of their parent's. A parent with many races is now [busy](../busy-parents.md), and its children are marked instead. `BusyParentsTest` counts the steps,
-and takes the place of the known bug's test, which compared CPU times. `CostOfRacesTest.aRuleWithManyRacesHoldsUpNoOther` needs a dear rule, so it now has a hundred parents that are not busy.
+and takes the place of the known bug's test, which compared CPU times. `CostOfRacesTest.aRuleWithManyRacesHoldsUpNoOther` needs a dear rule, so it was given a hundred parents that are not busy. It has its first workload again, and the easier one is a second test.
 
 Listing a racing parent's children, and storing what they have come to, is still one turn.

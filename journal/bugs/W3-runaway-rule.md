@@ -28,7 +28,7 @@ the rule is probably interrupted there before it settles on short steps.
 It now reads pages of 16 times that while it is behind, and passes over a storm that is not its own for only 0.3 s at a time. Its reads also waited 0.1 to 0.4 s each while the log read old verdicts back into its index, which now goes in pieces a quarter as large.
 Letting small batches pass, as `alerts --follow` does, was not built: a notification names the range of cursors that holds its verdicts, and a withdrawal could pass its violation.
 
-A runaway that nobody removes is now [suspended](../shares.md), and never slows intake.
+A runaway that nobody removes is now [suspended](../shares.md), and never slows intake. So is a rule that [fills the memory](../shares.md#memory), after a minute in which intake stops.
 
 **Left.** Until then it holds up its shards' checkpoints.
 On cores that other work had filled, two runs of three on real nodes went worse. In one, another team's post met backpressure 5 s into the runaway, and its retry was accepted. In the other, four of five

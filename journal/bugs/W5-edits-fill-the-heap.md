@@ -25,3 +25,4 @@ State: partly fixed
 **Cost.** A shard compiles a version's lines on its own thread, at its first event after a change. Not timed.
 
 **Left.** The history still has each version's parsed text and its times: about 10 KB on each node, measured for a sliding window. So 10,000 changed rules take 100 MB of heap. Versions that cannot retire are [N760](N760-replaced-versions-fill-the-heap.md).
+`EditsAndMemoryTest` has a case for the history, marked as expected to fail.
