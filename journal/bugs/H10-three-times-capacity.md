@@ -35,3 +35,15 @@ also checks only a tenth to a quarter of its capacity, which has another cause. 
 The simulated nodes are about a thousand times slower than real ones, so a relay's window of 6 MiB is minutes of work for that log. It then fails over, and each failover sends the window again. With the source left running, that went on for
 five minutes, until the costs were lifted and all 50,000 violations came. With one violation in a hundred the run ended by itself, but up to 110 s late. So a fix of `Admission` alone will not make this test pass.
 Seed 94008920 is still three minutes behind long after its overload, as it was before this fix.
+
+**Deadlines that fail unheard.** Once a million events are lost, only some 250 suspects are listed, yet each deadline that may have lost its event left the rings for the engine, to be judged and then left out of the sample.
+Now the sieve asks first (`GapHooks.failsUnheard`), and lets such a row expire where it is. `SieveIsInvisibleTest` compares verdicts and digests under such a loss. It covers only rows that opened inside an overflow: earlier ones leave a mark, and so still go to the engine.
+
+Two nodes of one core, which check about 750,000 events a second, were offered 1.2 million for 70 s by 18 sources. Each row is one run. The second also opens no case for a sum at the start of a gap, and spills less, so the gain is not this change's alone.
+
+| | Checked/s | In the worst 10 s | Afterwards |
+|---|---|---|---|
+| Before | 216,000 | 32,000 | Still behind when the run ended |
+| After | 384,000 | 6 | 54 s behind 40 s after the overload, and 18 s when the load ended 10 s later |
+
+No alert was false or missing. **The target is still missed, and the worst stretch got worse:** for 40 s the slowest rule checked nothing. In that time nearly half of the shards' work was a storm of deadlines in the engine, with their marks and cases.

@@ -38,7 +38,16 @@ public interface GapHooks {
    */
   @Nullable KeptBindings kept(int rule);
 
-  /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
+  /** Whether so much was lost that only a sample of a rule's suspects is listed, at its cut. */
+  boolean samplesSuspects(int rule);
+
+  /**
+   * Whether a whole binding's deadline surely makes a suspect that is left out of that sample, and
+   * leaves nothing behind, if no event of the binding is near it. Call this at the rule's cut.
+   */
+  boolean failsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
+
+/** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */

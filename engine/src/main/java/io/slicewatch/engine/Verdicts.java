@@ -64,6 +64,11 @@ public final class Verdicts {
     return id(binding, rule, violation.timeNs(), violation.id().low());
   }
 
+  /** The same for a deadline's violation that has not been made. */
+  public static VerdictId gapSuspectId(Binding binding, RuleVersion rule, long deadlineNs) {
+    return id(binding, rule, deadlineNs, id(Verdict.Kind.VIOLATION, binding, rule, deadlineNs).low());
+  }
+
   /**
    * Makes the verdict that takes back a reported violation. Its ID follows from the violation's
    * alone, so a violation has one withdrawal however many late events could have averted it.

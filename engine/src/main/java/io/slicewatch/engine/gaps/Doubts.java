@@ -108,7 +108,22 @@ public final class Doubts implements GapHooks {
     return Optional.ofNullable(find(rule)).map(tracker -> tracker.stores.kept()).orElse(null);
   }
 
-  private @Nullable Tracker trackerForStretch(int rule) {
+  @Override
+  public boolean samplesSuspects(int rule) {
+    Tracker tracker = find(rule);
+    return tracker != null && tracker.judge.lossTally.samplesAt(engine.cutNs(rule));
+  }
+
+  @Override
+  public boolean failsUnheard(
+      int rule, Binding binding, int state, long deadlineNs, Instance.Story story) {
+    Tracker tracker = find(rule);
+    return tracker != null
+        && !ledger.hasAny(engine.cutNs(rule), Value.later(deadlineNs, story.enteredErrorNs()))
+        && tracker.failsUnheard(binding, state, deadlineNs, story);
+  }
+
+private @Nullable Tracker trackerForStretch(int rule) {
     Tracker tracker = find(rule);
     return tracker == null && startsGapInStretch(rule)
         ? tracker(engine.program().rule(rule))

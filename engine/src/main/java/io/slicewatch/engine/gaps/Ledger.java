@@ -61,7 +61,12 @@ final class Ledger {
     return lastStartNs > timeNs;
   }
 
-  /** Returns the gaps that are placed in a stretch, as a rule sees them. */
+  boolean hasAny(long afterNs, long untilNs) {
+    GapNotice next = notices.higher(new Dismissed(afterNs, Long.MAX_VALUE));
+    return next != null && next.atNs() <= untilNs;
+  }
+
+/** Returns the gaps that are placed in a stretch, as a rule sees them. */
   List<Stretch> starting(RuleVersion rule, long afterNs, long untilNs) {
     List<Stretch> gaps = new ArrayList<>();
     for (GapNotice notice : notices.tailSet(new Dismissed(afterNs, Long.MAX_VALUE), false)) {

@@ -31,16 +31,25 @@ final class LossTally {
 
   /** Whether a suspect is listed. Only one that hangs on a recent mass loss may not be. */
   boolean lists(VerdictId id, long timeNs, Cause cause, Timeline gaps) {
-    long total = 0;
-    for (long events : lostEvents.tailMap(timeNs - WINDOW_NS).values()) {
-      total += events;
-    }
-    return total < LEAST_SAMPLED_LOSS
+    long total = totalAt(timeNs);
+return total < LEAST_SAMPLED_LOSS
         || !gaps.massLossAllows(cause, timeNs - WINDOW_NS)
         || Long.remainderUnsigned(id.high(), total) < SAMPLE_SIZE;
   }
 
-  void write(ByteWriter out) {
+  boolean samplesAt(long timeNs) {
+    return totalAt(timeNs) >= LEAST_SAMPLED_LOSS;
+  }
+
+  private long totalAt(long timeNs) {
+    long total = 0;
+    for (long events : lostEvents.tailMap(timeNs - WINDOW_NS).values()) {
+      total += events;
+    }
+    return total;
+  }
+
+void write(ByteWriter out) {
     out.writeVarint(lostEvents.size());
     lostEvents.forEach((fromNs, events) -> {
       out.writeLong(fromNs);

@@ -155,7 +155,7 @@ final class Marker {
   /** Takes a whole binding's deadline. */
   void beforeTimer(Instance row) {
     if (isNeeded()
-        && !mightHaveBeenUnseen(row)
+        && !mightHaveBeenUnseen(row.binding(), row.deadlineNs(), row.story())
         && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
       deferredRoute = null;
       deferredNs = row.deadlineNs();
@@ -168,15 +168,13 @@ final class Marker {
   }
 
   /** Whether a row that is due has had one event only, which an overflow could have held. */
-  private boolean mightHaveBeenUnseen(Instance row) {
+  boolean mightHaveBeenUnseen(Binding binding, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
-    Instance.Story story = row.story();
     return shape.hasOnlyOpened(story)
-        && row.deadlineNs() - story.openedNs() <= shape.longestStayNs()
+        && deadlineNs - story.openedNs() <= shape.longestStayNs()
         && !cases.timeline.hasOpenGap()
         && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
-        && !narrows(row.deadlineNs())
-        && marks.find(row.binding(), story.openedNs()) == null;
+        && !narrows(deadlineNs) && marks.find(binding, story.openedNs()) == null;
   }
 
   /** Takes an event of a flat rule that lacks a key, and that rows may be about to take. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -331,7 +332,7 @@ final class Tracker {
   private @Nullable Cause overflowThatMayHaveSaved(
       Binding binding, @Nullable Instance row, Occasion.@Nullable Event event) {
     if (event == null) {
-      return row == null ? null : overflowThatMayHaveStopped(row);
+      return row == null ? null : overflowThatMayHaveStopped(row.state(), row.deadlineNs(), row.story());
     }
     boolean mints = cases.shape().mintedMask(event.route().trigger(), event.timeNs()) != 0;
     return row == null && !mints ? overflowThatMayHaveStarted(binding, event) : null;
@@ -351,11 +352,24 @@ final class Tracker {
     return null;
   }
 
-  private @Nullable Cause overflowThatMayHaveStopped(Instance row) {
-    long types = cases.shape().typesThatStopTimer(row.state());
-    long fromNs = Math.max(row.story().openedNs(), row.story().enteredNs());
-    Cause stop = new Cause(types, fromNs, row.deadlineNs());
-    return timeline.overflowAllowing(stop) == null ? null : stop;
+  /** Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then. */
+  boolean failsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
+    RuleVersion rule = cases.shape().version;
+    Cause saving = overflowThatMayHaveStopped(state, deadlineNs, story);
+    return saving != null
+        && !presumption.isExact()
+        && deadlineNs < Math.min(presumption.endNs(), rule.drainFromNs())
+        && marker.mightHaveBeenUnseen(binding, deadlineNs, story)
+        && !cases.concern(binding)
+        && !cases.canOnlyHaveHastened(saving, deadlineNs)
+        && !judge.lossTally.lists(
+            Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline);
+  }
+
+  private @Nullable Cause overflowThatMayHaveStopped(int state, long deadlineNs, Instance.Story story) {
+    long types = cases.shape().typesThatStopTimer(state);
+    Cause stop = new Cause(types, Math.max(story.openedNs(), story.enteredNs()), deadlineNs);
+return timeline.overflowAllowing(stop) == null ? null : stop;
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.slicewatch.engine.rings;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.RowImage;
@@ -69,7 +74,24 @@ public final class RingInstance {
     }
   }
 
-  void setKey(byte[] bytes, int at) {
+  /** Its whole binding, which has the parameters of a mask. */
+  public Binding binding(int mask) {
+    int end = keyAt;
+    for (int left = Integer.bitCount(mask); left > 0; left--) {
+      end += Keys.length(keyBytes, end);
+    }
+    return new Binding(mask, Arrays.copyOfRange(keyBytes, keyAt, end));
+  }
+
+  /** Returns its story if that is only the event that opened it. */
+  public Instance.@Nullable Story storyIfOnlyOpened() {
+    int errorNs = ErrorGrade.errorNs(Math.max(opened.grade, entered.grade));
+    return entered.timeNs != opened.timeNs || entered.source == TIMER || changed.timeNs != Instance.Story.NO_TIME
+        ? null
+        : new Instance.Story(opened.timeNs, opened.trigger, openedState, entered.timeNs, entered.trigger, enteredFrom, changed.timeNs, 0, errorNs, errorNs);
+  }
+
+void setKey(byte[] bytes, int at) {
     keyBytes = bytes;
     keyAt = at;
   }

@@ -147,7 +147,7 @@ public final class RingReader {
     }
   }
 
-  private RingInstance read(RingPart part, long row) {
+  RingInstance read(RingPart part, long row) {
     RowRing ring = part.ring;
     ring.read(row, image.words);
     key.load(ring, row);

@@ -376,17 +376,28 @@ public final class RingStore {
    */
   public boolean handOverDue(
       int rule, long afterNs, long untilNs, IntPredicate states, int mostRows) {
-    return handOverDue(rule, afterNs, untilNs, states, 0, mostRows);
+    return handOverDue(rule, afterNs, untilNs, states, (_, _) -> false, mostRows);
+  }
+
+  /** Does the same, but leaves those that pass a test of their deadline to expire here. */
+  public boolean handOverDueUnless(
+      int rule, long afterNs, long untilNs, IntPredicate states, Stays<RingInstance> stays, int mostRows) {
+    return handOverDue(rule, afterNs, untilNs, states, (part, row) -> stays.test(reader.read(part, row), part.deadlineNs(row)), mostRows);
+  }
+
+  /** Tells whether something that is due is not handed over. */
+  public interface Stays<T> {
+    boolean test(T due, long value);
   }
 
   /** Does the same for those whose deadlines may be off by over {@link #MOST_ERROR_NS}. */
   public boolean handOverBadlyTimed(int rule, long afterNs, long untilNs, int mostRows) {
-    return handOverDue(
-        rule, afterNs, untilNs, _ -> true, ErrorGrade.of(MOST_ERROR_NS) + 1, mostRows);
+    int mostGrade = ErrorGrade.of(MOST_ERROR_NS);
+return handOverDue(rule, afterNs, untilNs, _ -> true, (part, row) -> part.grade(row) <= mostGrade, mostRows);
   }
 
   private boolean handOverDue(
-      int rule, long afterNs, long untilNs, IntPredicate states, int leastGrade, int mostRows) {
+      int rule, long afterNs, long untilNs, IntPredicate states, Stays<RingPart> stays, int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
       if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
@@ -395,7 +406,7 @@ public final class RingStore {
                 afterNs,
                 untilNs,
                 (page, number) ->
-                    part.grade(page.address(number)) < leastGrade
+                    stays.test(part, page.address(number))
                         || handOverIfAllowed(page, number, part.bit));
         leaving.flush();
         if (!isDone) {

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.rings.RingInstance;
+import java.util.function.IntPredicate;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
@@ -227,8 +230,7 @@ final class SievePass {
       }
       int most = sieve.rowsPerPass;
       boolean isDone =
-          rings.handOverDue(
-                  rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
+          handOverSettled(terms.family, member, cutNs, settledNs)
               && (settledNs == times.untilNs()
                   || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most))
               && (surelyNs == settledNs
@@ -240,7 +242,25 @@ final class SievePass {
     }
   }
 
-  private void handOverChildren(IntList parents, PassTerms terms) {
+  /** After a mass loss millions of deadlines fail, of which the engine would list a few. */
+  private boolean handOverSettled(RuleFamily family, int member, long cutNs, long settledNs) {
+    int rule = family.rule(member).index();
+    IntPredicate states = state -> !family.endsSilently(member, state);
+    if (!engine.gaps().samplesSuspects(rule)) {
+      return rings.handOverDue(rule, cutNs, settledNs, states, sieve.rowsPerPass);
+    }
+    int mask = family.rule(member).fullMask();
+    RingStore.Stays<RingInstance> isUnheard = (due, deadlineNs) -> {
+      Instance.Story story = due.storyIfOnlyOpened();
+      return story != null
+          && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
+          && family.onlyFails(member, due.state)
+          && engine.gaps().failsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
+    };
+    return rings.handOverDueUnless(rule, cutNs, settledNs, states, isUnheard, sieve.rowsPerPass);
+  }
+
+private void handOverChildren(IntList parents, PassTerms terms) {
     Set<Parent> done = new HashSet<>();
     for (int i = 0; i < parents.size(); i++) {
       int position = parents.get(i);

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -173,7 +175,16 @@ final class SieveIsInvisibleTest {
           given.program.seed());
     }
 
-    RacingShards shards(boolean hasSieve) {
+    void addMassLoss(SplittableRandom random) {
+      long[] timesNs = trace.stamped.stream().mapToLong(each -> each.event().timeNs()).sorted().toArray();
+      int first = random.nextInt(timesNs.length / 2);
+      List<String> types = trace.stamped.stream().map(each -> each.event().type()).distinct().toList();
+      Gap gap = new Gap(987_654_321, "flooded", types, timesNs[first], Gap.Reason.OVERFLOW);
+      long untilNs = timesNs[first + random.nextInt(timesNs.length / 2)];
+      damaged.gaps.add(new GapNotice.Stretch(gap.fromNs(), gap, untilNs, 1_000_000).adding(1_000_000));
+    }
+
+RacingShards shards(boolean hasSieve) {
       return new RacingShards(
               program, damaged.logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
           .withGaps(damaged.dropped, damaged.gaps)
@@ -254,7 +265,10 @@ final class SieveIsInvisibleTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void twinsAgreeThoughOnlyOneHasASieve(int seed) {
-    Trial trial = new Trial(seed);
+    assertTwinsAgree(new Trial(seed));
+  }
+
+  private static void assertTwinsAgree(Trial trial) {
     long periodNs = Math.max(4 * trial.trace.given.tickNs, 20_000_000);
     Map<List<Long>, Long> sieved = trial.shards(true).digests(periodNs, entry -> entry % 7 == 0);
     Map<List<Long>, Long> plain = trial.shards(false).digests(periodNs, _ -> false);
@@ -263,7 +277,17 @@ final class SieveIsInvisibleTest {
     assertThat(sieved).isNotEmpty();
   }
 
-  @Test
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andAfterALossSoLargeThatDeadlinesFailUnheard(int seed) {
+    Trial trial = new Trial(seed);
+    trial.addMassLoss(new SplittableRandom(seed));
+
+    trial.assertSameVerdicts(RacingShards::whole);
+    assertTwinsAgree(trial);
+  }
+
+@Test
   void theSieveTakesManyOfThoseSteps() {
     long steps =
         IntStream.range(0, 20)
