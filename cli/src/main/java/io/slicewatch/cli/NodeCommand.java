@@ -11,6 +11,7 @@ import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
 import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.process.CompilerWarmUp;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
@@ -186,6 +187,7 @@ final class NodeCommand implements Callable<Integer> {
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
       }
+      CompilerWarmUp.startIfLarge(settings.memoryBytes());
       new CompletableFuture<Void>().join();
     }
   }

@@ -10,6 +10,7 @@ import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TypeReading;
+import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.EventSchema;
@@ -71,7 +72,7 @@ final class RelayedEvents {
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
     errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
-    List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
+    List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
     unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
     decoder = new RecordDecoder(declared, names);
@@ -82,15 +83,51 @@ final class RelayedEvents {
       indexOf(rules.present.getOrDefault(type, EventSchema.of(type)));
     }
     List<RelayBatch.Entry> records = batch.records();
+    List<RelayBatch.Entry> all = new ArrayList<>(records.size());
     for (int i = 0; i < records.size(); i++) {
-      long timeNs = read(i, records.get(i));
-      if (i >= records.size() - RECORDS_THAT_PROMISE) {
-        backlogNs = Math.min(backlogNs, progressNs(timeNs, records.get(i).timeNs()));
+      for (RelayBatch.Entry entry : unwrap(i, records.get(i))) {
+        all.add(entry);
+        long timeNs = read(i, entry);
+        if (i >= records.size() - RECORDS_THAT_PROMISE) {
+          backlogNs = Math.min(backlogNs, progressNs(timeNs, entry.timeNs()));
+        }
       }
     }
     if (layout != null) {
-      rules.outspelt.forEach(others -> loseOutspelt(records, Declarations.of(others, layout)));
+      rules.outspelt.forEach(
+          others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
     }
+  }
+
+  private List<TypeReading> readable(List<TypeReading> types) {
+    return Boolean.TRUE.equals(log.hasOnlyItsTypes())
+        ? types.stream().filter(each -> listedTypes().contains(each.type().name())).toList()
+        : types;
+  }
+
+  private List<String> listedTypes() {
+    return Objects.requireNonNullElse(log.types(), List.of());
+  }
+
+  /** Gives the events that a record wraps, or else itself. One that is wrong becomes a gap. */
+  private List<RelayBatch.Entry> unwrap(int number, RelayBatch.Entry record) {
+    TraceOptions layout = log.layout();
+    if (layout == null || !layout.wrapsEvents()) {
+      return List.of(record);
+    }
+    try {
+      return Unwrapper.eventsOf(record.value(), layout).stream()
+          .map(event -> new RelayBatch.Entry(record.timeNs(), event))
+          .toList();
+    } catch (TraceException wrong) {
+      complain(number, withoutLine(wrong));
+      unread.add(List.of(), record.timeNs(), true);
+      return List.of();
+    }
+  }
+
+  private static String withoutLine(TraceException wrong) {
+    return String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
   }
 
   /**
@@ -129,7 +166,7 @@ final class RelayedEvents {
     try {
       decoder.decode(entry.value(), entry.timeNs());
     } catch (TraceException wrong) {
-      String why = String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", "");
+      String why = withoutLine(wrong);
       if (wrong.needsOption()) {
         // The log keeps its position, so a command that is given the option loses nothing.
         throw HttpFailure.badRequest(log.name() + ": " + why);
@@ -184,7 +221,11 @@ final class RelayedEvents {
 
   private void ignore() {
     ignored++;
-    undeclared.nameFor(decoder.lastSpelling(), true);
+    if (Boolean.TRUE.equals(log.hasOnlyItsTypes())) {
+      listedTypes().forEach(type -> undeclared.nameFor(type, true));
+    } else {
+      undeclared.nameFor(decoder.lastSpelling(), true);
+    }
   }
 
   private List<Post.Line> linesOf(String source) {
@@ -227,7 +268,8 @@ final class RelayedEvents {
     }
     for (RelayBatch.Loss loss : header.losses()) {
       Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
-      losses.add(new Post.Loss(reason, List.of(), loss.fromNs(), loss.untilNs()));
+      List<String> types = reason == Gap.Reason.SAMPLED ? listedTypes() : List.of();
+      losses.add(new Post.Loss(reason, types, loss.fromNs(), loss.untilNs()));
     }
     if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {
       undeclared.addUnknown();
