@@ -89,7 +89,7 @@ public class StoreAlone {
       dueN[pass & 255] = 0; events += n;
       for (int i = 0; i < n; i++) { times[i] = now + 1 + r.nextInt(100_000_000); src[i] = r.nextInt(r.nextBoolean() ? 100 : 40000); }
       long s = System.nanoTime();
-      rings.handOverDue(0, now, now + 100_000_000, st -> st == 1, 1 << 30); for (int k = 0; k < 4; k++) sink += rings.hasDue(k, now, now + 100_000_000) ? 1 : 0;
+      rings.handOverDue(0, now, now + 100_000_000, st -> st == 1, 1 << 30); for (int k = 0; k < 4; k++) sink += rings.reader().hasDue(k, now, now + 100_000_000) ? 1 : 0;
       s = lap(6, s);
       if (pass % 2 == 0) { byte[] k = new byte[32]; int a = ACC / 2 + r.nextInt(ACC / 2); k[0] = 20; L.set(k, 1, mix(a + 7777L)); L.set(k, 8, mix(~a) & 0x00FFFFFFFFFFFFFFL); if (seen[a] == 0) rings.handOverChildren(child.family, 1, 1, k, 0, 16, 1 << 30); }
       lap(7, s);

@@ -47,7 +47,7 @@ public interface GapHooks {
    */
   boolean failsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
 
-/** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
+  /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */

@@ -66,7 +66,8 @@ public final class Verdicts {
 
   /** The same for a deadline's violation that has not been made. */
   public static VerdictId gapSuspectId(Binding binding, RuleVersion rule, long deadlineNs) {
-    return id(binding, rule, deadlineNs, id(Verdict.Kind.VIOLATION, binding, rule, deadlineNs).low());
+    return id(
+        binding, rule, deadlineNs, id(Verdict.Kind.VIOLATION, binding, rule, deadlineNs).low());
   }
 
   /**

@@ -123,7 +123,7 @@ public final class Doubts implements GapHooks {
         && tracker.failsUnheard(binding, state, deadlineNs, story);
   }
 
-private @Nullable Tracker trackerForStretch(int rule) {
+  private @Nullable Tracker trackerForStretch(int rule) {
     Tracker tracker = find(rule);
     return tracker == null && startsGapInStretch(rule)
         ? tracker(engine.program().rule(rule))

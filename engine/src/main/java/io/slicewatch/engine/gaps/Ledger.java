@@ -66,7 +66,7 @@ final class Ledger {
     return next != null && next.atNs() <= untilNs;
   }
 
-/** Returns the gaps that are placed in a stretch, as a rule sees them. */
+  /** Returns the gaps that are placed in a stretch, as a rule sees them. */
   List<Stretch> starting(RuleVersion rule, long afterNs, long untilNs) {
     List<Stretch> gaps = new ArrayList<>();
     for (GapNotice notice : notices.tailSet(new Dismissed(afterNs, Long.MAX_VALUE), false)) {

@@ -32,7 +32,7 @@ final class LossTally {
   /** Whether a suspect is listed. Only one that hangs on a recent mass loss may not be. */
   boolean lists(VerdictId id, long timeNs, Cause cause, Timeline gaps) {
     long total = totalAt(timeNs);
-return total < LEAST_SAMPLED_LOSS
+    return total < LEAST_SAMPLED_LOSS
         || !gaps.massLossAllows(cause, timeNs - WINDOW_NS)
         || Long.remainderUnsigned(id.high(), total) < SAMPLE_SIZE;
   }
@@ -49,7 +49,7 @@ return total < LEAST_SAMPLED_LOSS
     return total;
   }
 
-void write(ByteWriter out) {
+  void write(ByteWriter out) {
     out.writeVarint(lostEvents.size());
     lostEvents.forEach((fromNs, events) -> {
       out.writeLong(fromNs);

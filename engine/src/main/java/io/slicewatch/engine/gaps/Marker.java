@@ -174,7 +174,8 @@ final class Marker {
         && deadlineNs - story.openedNs() <= shape.longestStayNs()
         && !cases.timeline.hasOpenGap()
         && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
-        && !narrows(deadlineNs) && marks.find(binding, story.openedNs()) == null;
+        && !narrows(deadlineNs)
+        && marks.find(binding, story.openedNs()) == null;
   }
 
   /** Takes an event of a flat rule that lacks a key, and that rows may be about to take. */

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -9,6 +8,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -332,7 +332,9 @@ final class Tracker {
   private @Nullable Cause overflowThatMayHaveSaved(
       Binding binding, @Nullable Instance row, Occasion.@Nullable Event event) {
     if (event == null) {
-      return row == null ? null : overflowThatMayHaveStopped(row.state(), row.deadlineNs(), row.story());
+      return row == null
+          ? null
+          : overflowThatMayHaveStopped(row.state(), row.deadlineNs(), row.story());
     }
     boolean mints = cases.shape().mintedMask(event.route().trigger(), event.timeNs()) != 0;
     return row == null && !mints ? overflowThatMayHaveStarted(binding, event) : null;
@@ -352,7 +354,9 @@ final class Tracker {
     return null;
   }
 
-  /** Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then. */
+  /**
+   * Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then.
+   */
   boolean failsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleVersion rule = cases.shape().version;
     Cause saving = overflowThatMayHaveStopped(state, deadlineNs, story);
@@ -366,10 +370,11 @@ final class Tracker {
             Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline);
   }
 
-  private @Nullable Cause overflowThatMayHaveStopped(int state, long deadlineNs, Instance.Story story) {
+  private @Nullable Cause overflowThatMayHaveStopped(
+      int state, long deadlineNs, Instance.Story story) {
     long types = cases.shape().typesThatStopTimer(state);
     Cause stop = new Cause(types, Math.max(story.openedNs(), story.enteredNs()), deadlineNs);
-return timeline.overflowAllowing(stop) == null ? null : stop;
+    return timeline.overflowAllowing(stop) == null ? null : stop;
   }
 
   /**

@@ -238,7 +238,7 @@ public final class RuleFamily {
         && lines[0].target() == Line.DONE;
   }
 
-boolean hasManyShapes() {
+  boolean hasManyShapes() {
     return shapes.size() >= MANY_SHAPES;
   }
 

@@ -1,16 +1,16 @@
 package io.slicewatch.engine.rings;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.slicewatch.engine.ErrorGrade;
-import io.slicewatch.wire.Keys;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Keys;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One instance on its way between a ring's row and the engine. It is filled again for each. */
 public final class RingInstance {
@@ -86,12 +86,24 @@ public final class RingInstance {
   /** Returns its story if that is only the event that opened it. */
   public Instance.@Nullable Story storyIfOnlyOpened() {
     int errorNs = ErrorGrade.errorNs(Math.max(opened.grade, entered.grade));
-    return entered.timeNs != opened.timeNs || entered.source == TIMER || changed.timeNs != Instance.Story.NO_TIME
+    return entered.timeNs != opened.timeNs
+            || entered.source == TIMER
+            || changed.timeNs != Instance.Story.NO_TIME
         ? null
-        : new Instance.Story(opened.timeNs, opened.trigger, openedState, entered.timeNs, entered.trigger, enteredFrom, changed.timeNs, 0, errorNs, errorNs);
+        : new Instance.Story(
+            opened.timeNs,
+            opened.trigger,
+            openedState,
+            entered.timeNs,
+            entered.trigger,
+            enteredFrom,
+            changed.timeNs,
+            0,
+            errorNs,
+            errorNs);
   }
 
-void setKey(byte[] bytes, int at) {
+  void setKey(byte[] bytes, int at) {
     keyBytes = bytes;
     keyAt = at;
   }

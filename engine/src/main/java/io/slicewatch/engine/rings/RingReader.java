@@ -234,4 +234,19 @@ public final class RingReader {
     key.load(ring, page.address(number));
     return key.positions(store.program, ring.layout(), ring.keyMask, key.bytes, 0).first();
   }
+
+  /** Whether a rule has an instance here with a deadline in (afterNs, untilNs]. */
+  public boolean hasDue(int rule, long afterNs, long untilNs) {
+    for (RingPart part : store.partsOf(rule)) {
+      if (part.ring.rows > 0 && !part.forEachDue(afterNs, untilNs, (_, _) -> false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns how many pages a search for a rule's children asks. Each has up to 256 KiB of rows. */
+  public int pageCount(int rule) {
+    return store.partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
+  }
 }

@@ -381,23 +381,35 @@ public final class RingStore {
 
   /** Does the same, but leaves those that pass a test of their deadline to expire here. */
   public boolean handOverDueUnless(
-      int rule, long afterNs, long untilNs, IntPredicate states, Stays<RingInstance> stays, int mostRows) {
-    return handOverDue(rule, afterNs, untilNs, states, (part, row) -> stays.test(reader.read(part, row), part.deadlineNs(row)), mostRows);
-  }
-
-  /** Tells whether something that is due is not handed over. */
-  public interface Stays<T> {
-    boolean test(T due, long value);
+      int rule,
+      long afterNs,
+      long untilNs,
+      IntPredicate states,
+      Stays<RingInstance> stays,
+      int mostRows) {
+    return handOverDue(
+        rule,
+        afterNs,
+        untilNs,
+        states,
+        (part, row) -> stays.test(reader.read(part, row), part.deadlineNs(row)),
+        mostRows);
   }
 
   /** Does the same for those whose deadlines may be off by over {@link #MOST_ERROR_NS}. */
   public boolean handOverBadlyTimed(int rule, long afterNs, long untilNs, int mostRows) {
     int mostGrade = ErrorGrade.of(MOST_ERROR_NS);
-return handOverDue(rule, afterNs, untilNs, _ -> true, (part, row) -> part.grade(row) <= mostGrade, mostRows);
+    return handOverDue(
+        rule, afterNs, untilNs, _ -> true, (part, row) -> part.grade(row) <= mostGrade, mostRows);
   }
 
   private boolean handOverDue(
-      int rule, long afterNs, long untilNs, IntPredicate states, Stays<RingPart> stays, int mostRows) {
+      int rule,
+      long afterNs,
+      long untilNs,
+      IntPredicate states,
+      Stays<RingPart> stays,
+      int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {
       if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
@@ -425,16 +437,6 @@ return handOverDue(rule, afterNs, untilNs, _ -> true, (part, row) -> part.grade(
     return true;
   }
 
-  /** Whether a rule has an instance here with a deadline in (afterNs, untilNs]. */
-  public boolean hasDue(int rule, long afterNs, long untilNs) {
-    for (RingPart part : partsOf(rule)) {
-      if (part.ring.rows > 0 && !part.forEachDue(afterNs, untilNs, (_, _) -> false)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** No deadline here may be further off than this. */
   public int worstErrorNs() {
     return ErrorGrade.errorNs(pages.worstGrade());
@@ -459,11 +461,6 @@ return handOverDue(rule, afterNs, untilNs, _ -> true, (part, row) -> part.grade(
       }
     }
     return false;
-  }
-
-  /** Returns how many pages a search for a rule's children asks. Each has up to 256 KiB of rows. */
-  public int pageCount(int rule) {
-    return partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
   }
 
   public boolean engineHasRows(int rule) {

@@ -352,7 +352,7 @@ final class FamilyTerms {
     recentParents = FADING * recentParents + parents;
     mayOpen = rings.hasRoom();
     for (long rest = recentParents < 1 ? 0 : active; rest != 0; rest &= rest - 1) {
-      int pages = 1 + rings.pageCount(rule(Long.numberOfTrailingZeros(rest)));
+      int pages = 1 + rings.reader().pageCount(rule(Long.numberOfTrailingZeros(rest)));
       mayOpen &=
           recentParents * (pages + PAGES_PER_SEARCH) <= PAGES_PER_STEP * recentMatches + FREE_PAGES;
     }

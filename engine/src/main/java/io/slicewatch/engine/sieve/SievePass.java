@@ -1,18 +1,18 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.rings.RingInstance;
-import java.util.function.IntPredicate;
-import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.rings.Stays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** One pass of a {@link Sieve}, for rules that have the same cut. */
 final class SievePass {
@@ -238,7 +239,7 @@ final class SievePass {
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.hasDue(rule, cutNs, settledNs));
+      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.reader().hasDue(rule, cutNs, settledNs));
     }
   }
 
@@ -250,17 +251,18 @@ final class SievePass {
       return rings.handOverDue(rule, cutNs, settledNs, states, sieve.rowsPerPass);
     }
     int mask = family.rule(member).fullMask();
-    RingStore.Stays<RingInstance> isUnheard = (due, deadlineNs) -> {
-      Instance.Story story = due.storyIfOnlyOpened();
-      return story != null
-          && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
-          && family.onlyFails(member, due.state)
-          && engine.gaps().failsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
-    };
+    Stays<RingInstance> isUnheard =
+        (due, deadlineNs) -> {
+          Instance.Story story = due.storyIfOnlyOpened();
+          return story != null
+              && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
+              && family.onlyFails(member, due.state)
+              && engine.gaps().failsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
+        };
     return rings.handOverDueUnless(rule, cutNs, settledNs, states, isUnheard, sieve.rowsPerPass);
   }
 
-private void handOverChildren(IntList parents, PassTerms terms) {
+  private void handOverChildren(IntList parents, PassTerms terms) {
     Set<Parent> done = new HashSet<>();
     for (int i = 0; i < parents.size(); i++) {
       int position = parents.get(i);

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -10,6 +8,8 @@ import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
@@ -176,15 +176,18 @@ final class SieveIsInvisibleTest {
     }
 
     void addMassLoss(SplittableRandom random) {
-      long[] timesNs = trace.stamped.stream().mapToLong(each -> each.event().timeNs()).sorted().toArray();
+      long[] timesNs =
+          trace.stamped.stream().mapToLong(each -> each.event().timeNs()).sorted().toArray();
       int first = random.nextInt(timesNs.length / 2);
-      List<String> types = trace.stamped.stream().map(each -> each.event().type()).distinct().toList();
+      List<String> types =
+          trace.stamped.stream().map(each -> each.event().type()).distinct().toList();
       Gap gap = new Gap(987_654_321, "flooded", types, timesNs[first], Gap.Reason.OVERFLOW);
       long untilNs = timesNs[first + random.nextInt(timesNs.length / 2)];
-      damaged.gaps.add(new GapNotice.Stretch(gap.fromNs(), gap, untilNs, 1_000_000).adding(1_000_000));
+      damaged.gaps.add(
+          new GapNotice.Stretch(gap.fromNs(), gap, untilNs, 1_000_000).adding(1_000_000));
     }
 
-RacingShards shards(boolean hasSieve) {
+    RacingShards shards(boolean hasSieve) {
       return new RacingShards(
               program, damaged.logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
           .withGaps(damaged.dropped, damaged.gaps)
@@ -287,7 +290,7 @@ RacingShards shards(boolean hasSieve) {
     assertTwinsAgree(trial);
   }
 
-@Test
+  @Test
   void theSieveTakesManyOfThoseSteps() {
     long steps =
         IntStream.range(0, 20)
