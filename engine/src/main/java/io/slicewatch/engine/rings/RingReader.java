@@ -170,7 +170,7 @@ public final class RingReader {
   }
 
   public boolean hasInstances(int rule) {
-    return store.hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
+    return hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   /** Returns how many instances there are, of all rules. */

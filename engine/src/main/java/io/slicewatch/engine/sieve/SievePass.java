@@ -1,6 +1,5 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.rings.Stays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
@@ -14,6 +13,7 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.Stays;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -239,7 +239,8 @@ final class SievePass {
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.reader().hasDue(rule, cutNs, settledNs));
+      terms.hasDue =
+          terms.hasDue || (!extent.isExact() && rings.reader().hasDue(rule, cutNs, settledNs));
     }
   }
 

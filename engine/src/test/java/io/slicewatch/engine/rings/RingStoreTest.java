@@ -189,7 +189,7 @@ class RingStoreTest {
       holds.step("hold", 0, 0);
       long deadlineNs = holds.nowNs + 30 * SECOND;
 
-      assertThat(holds.rings().hasDue(0, startNs, deadlineNs - 1)).isFalse();
+      assertThat(holds.rings().reader().hasDue(0, startNs, deadlineNs - 1)).isFalse();
       assertThat(holds.rings().handOverDue(0, startNs, deadlineNs, _ -> true, 10)).isTrue();
       assertThat(holds.rings().reader().count()).isEqualTo(999);
     }
