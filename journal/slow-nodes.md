@@ -40,6 +40,9 @@ Real processes on four busy cores, one run each.
 A ping is late after 100 ms, which a node on crowded cores often is. In the simulator, pauses of 240 ms twice a second got a node evicted, though no alert was 1.5 s late. A late answer no longer counts against a node if either end's own tick
 was late just then. A node's own stall counts from 400 ms between ticks, not 300.
 
+On 64 one-core machines, four nodes were still called slow in the first 40 s of a load, with no fault. One primary lost two backups in a row, each with a higher ID than its own, which is how a bad link between two nodes is settled.
+That rule took one delay of 600 ms for proof, such as a first handshake between busy nodes. The logs do not show whether that was the cause, but the simulator repeats it. The rule now needs several separate delays. That has not run on real machines.
+
 ## Packet loss, again
 
 Links between nodes now ask Linux to resend after 100 ms, and not to double that. With a loss of 20%, one run each:

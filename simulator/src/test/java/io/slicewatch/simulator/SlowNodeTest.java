@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.Member;
@@ -69,6 +70,25 @@ class SlowNodeTest {
 
       assertThat(rig.lane(0).open().epoch()).isEqualTo(epoch);
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofMillis(1500));
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  void aLinkThatIsSlowToOpenCondemnsNeitherEnd() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      List<Integer> pair = rig.lane(0).open().holders();
+      long opensNs = rig.world.elapsedNs() + Duration.ofMillis(1500).toNanos();
+      rig.world.network().setFilter((from, to, message) ->
+          message instanceof ControlMessage.Ping && pair.containsAll(List.of(from.node(), to.node())) && rig.world.elapsedNs() < opensNs);
+      rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
+      Host primary = rig.world.host(pair.getFirst());
+      primary.pause();
+      rig.world.schedule(Duration.ofMillis(350).toNanos(), primary::resume);
+
+      rig.ping(8);
+
+      assertThat(rig.lane(0).open().holders()).isEqualTo(pair);
       rig.assertEveryPingIsOneViolation();
     }
   }

@@ -64,6 +64,7 @@ public sealed interface ControlMessage extends Message {
    * @param unreachable members that it needs, and that do not answer it
    * @param foundRunning members that are down in the map, but answer it
    * @param foundSlow members that keep answering it late, while others do not
+   * @param foundLossy those of them that were late on several occasions, and not for want of a core
    * @param isSlow whether most members that it has asked keep answering it late
    * @param isStopping whether its process has been told to end
    */
@@ -74,6 +75,7 @@ public sealed interface ControlMessage extends Message {
       List<Integer> unreachable,
       List<Integer> foundRunning,
       List<Integer> foundSlow,
+List<Integer> foundLossy,
       boolean isSlow,
       boolean isStopping) {}
 

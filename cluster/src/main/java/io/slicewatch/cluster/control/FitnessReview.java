@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Decides which nodes are too slow for logs, or about to stop.
  *
  * <p>A node is slow when another finds it so and it finds most of its own links slow. If two find
- * only each other slow, the link between them is, and one gives way.
+ * only each other slow, again and again, the link between them is, and one gives way.
  *
  * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
  * move logs among them would only add to it, so then no more are called slow.
@@ -27,7 +27,7 @@ final class FitnessReview {
   private static final long LATELY_NS = Duration.ofSeconds(30).toNanos();
   private static final int MEMBERS_A_FURTHER_SLOW_NODE = 20;
 
-  private record Complaint(int by, long atNs) {}
+  private record Complaint(int by, long atNs, boolean isOfLoss) {}
 
   private final Map<Integer, Complaint> complaints = new HashMap<>();
   private final Map<Integer, Long> admittedNs = new HashMap<>();
@@ -41,7 +41,7 @@ final class FitnessReview {
 
   /** Takes a node's report, and tells whether it should be reviewed at once. */
   boolean record(Member member, Health health, long nowNs) {
-    health.foundSlow().forEach(node -> complaints.put(node, new Complaint(member.id(), nowNs)));
+    health.foundSlow().forEach(node -> complaints.put(node, new Complaint(member.id(), nowNs, health.foundLossy().contains(node))));
     if (health.isSlow()) {
       admittedNs.put(member.id(), nowNs);
       lastSlowNs.put(member.id(), nowNs);
@@ -109,7 +109,7 @@ final class FitnessReview {
       return Fitness.FIT;
     }
     Complaint back = complaints.get(complaint.by);
-    boolean isMutual = back != null && back.by == node && node > complaint.by;
+    boolean isMutual = back != null && back.by == node && node > complaint.by && (complaint.isOfLoss || back.isOfLoss);
     boolean isCredible = !admittedNs.containsKey(complaint.by);
     return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
   }

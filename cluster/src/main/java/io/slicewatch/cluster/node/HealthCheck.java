@@ -95,6 +95,7 @@ final class HealthCheck {
         unreachable,
         List.copyOf(found.keySet()),
         links.slowNodes(),
+links.lossyNodes(),
         links.isSelfSlow(),
         isStopping);
   }

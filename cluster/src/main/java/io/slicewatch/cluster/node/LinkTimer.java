@@ -157,6 +157,16 @@ final class LinkTimer {
             .toList();
   }
 
+  /** Those slow nodes that neither one long delay explains, nor short waits for a core. */
+  List<Integer> lossyNodes() {
+    List<Integer> slow = slowNodes();
+    return links.entrySet().stream()
+        .filter(each -> Long.bitCount(each.getValue().faults) >= LAPSES_OF_A_SLOW_NODE)
+        .map(Map.Entry::getKey)
+        .filter(slow::contains)
+        .toList();
+  }
+
   /** Whether most links, and at least two, are late, and that has happened again and again. */
   boolean isSelfSlow() {
     List<Link> poor =
