@@ -54,6 +54,8 @@ moves 2.9 MB.
 
 ## Sums
 
+Sums are now tallied for every key with several events, and checked [in columns](columns.md). This is how they began.
+
 A total's hot key has 10,000 events in a pass. Taking them in order cost 18% of the pass, although sorting was only 0.9% and the
 steps 4.6%. The rest was cache misses: following a key's links reads five arrays and the event at random.
 

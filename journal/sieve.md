@@ -24,7 +24,7 @@ argument, and it says what to ask. From the gaps: what would an engine with no c
 | Notices | A pass ends at one, and the events that may have come after a gap's start go to the engine | Everything goes to the engine while a notice is near: with 40,000 sources one always is |
 | Where does (account, hold) lie? | By its hold, in the row per hold, for versions that start with the sieve on | By its account, as a family of its own. See below |
 
-Families, moves and sums are in [moves](moves.md), and handing over in [the seam](seam.md).
+Families, moves and sums are in [moves](moves.md), and handing over in [the seam](seam.md). The figures below are from before keys were stepped in [columns](columns.md).
 
 ## What each step gained
 
@@ -93,8 +93,7 @@ One run of `bench` on three real nodes, at 40,000 events/s, killed a node and re
 ## What is left
 
 - **A busy total in doubt** still costs 15 µs a step if the gap may hold an event that is no sum. See [churn and stragglers](churn.md).
-- **Turns are not bounded by 20 ms.** A pass takes its whole window. The longest took 30 to 200 ms on shared cores, and seconds under overload. A close hands its children to the engine, so it costs more the more there are.
-- **Wide bounds are read three times**, as look-ahead, as due and as look-back, since a pass covers 100 ms and looks 100 ms either way. Passing less often would trade that for latency.
-- **Held batches are five times their size** once decoded, so a stalled rule spills sooner.
+- **Turns are not bounded by 20 ms.** A pass takes its whole window, of up to 65,536 events and their surroundings. The longest took 19 ms at 300,000 events/s with the state full, and 130 ms of wall time on a shared core. Wide bounds make windows larger. A close hands its children to the engine, so it costs more the more there are.
+- **Wide bounds are decoded three times**, as look-ahead, as due and as look-back, since a pass covers 100 ms and looks 100 ms either way. Passing less often would trade that for latency.
 - **The twin repeats the hashing,** and so does the account's shard. A lane could send the hashes, for 8 bytes a key.
 - The engine keeps all steps of rules with several levels, text variables, stored times or computed deadlines.

@@ -53,3 +53,6 @@ whose bound of 1 s spans the deadline. An engine with no sieve makes the same su
 | 1000000136 | `b7457541` | After an overload, busy links made node after node count as slow. Logs began 76 handovers, and copying them took up to three quarters of all bytes sent, which kept the links busy. The cluster was 113 s behind after 140 s. With only `FitnessReview` taken from `bff19e65`, the traffic is the same up to 20 s, no log is then copied, and it catches up at 39 s |
 | 8211 | `eb5cffdc` | [N835](N835-time-set-with-a-wide-error.md). It passes there with only that fix, but the fix also changes its history |
 | 62000376 | `506a0f97` | The oracle was too strict. The new leader had the votes of four restarted nodes, and a one-way cut kept it from hearing the fifth. Emitters gave the time only within 3.8 ms, where 2 ms are needed, so it rightly guessed. The oracle refused that because some node still had the time. It has not been changed |
+
+Of 300 new seeds from 161000000, 298 passed. In 161000002 a scout's violation is the engine's suspect, under a `died` gap whose types only read in that state. 161000052 has a `clock` gap that no fault allows.
+Neither was traced to its cause. The sieve takes no step of either binding.
