@@ -57,7 +57,7 @@ So it need only be careful. An operator with no loop of its own is evaluated by 
 | Option | Result |
 |---|---|
 | Windows of 4,096 or 10,000 events, to stay in the cache | 15% and 12% slower |
-| Rebuilding the rings' index to be half full, so that growth moves an entry three times and not five | About 2% faster, but up to 3.3 bytes more an instance. `RingStoreTest` then found 56.3, over the target. It is commit 14310e37 |
+| Rebuilding the rings' index to be half full, so that growth moves an entry three times and not five | 1 to 2% faster, but up to 3.3 bytes more an instance. `RingStoreTest` then found 56.3, over the target. It is commit 14310e37 |
 | The JVM's default inlining | 5% faster here, a fifth of that in the hash. In real nodes it doubled the compiler's work for a minute |
 | Generated code | Not built. A column already spreads the cost of interpreting over hundreds of keys |
 | Unsorted batches, which are cheaper to route | Not built. Five passes in two twins would each scan every batch |
