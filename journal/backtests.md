@@ -29,3 +29,4 @@ Nodes only serve bytes. The command replays the lane's state, and uses the feed'
 
 - The first version stopped as soon as one lane reached the end of its files, with the others unread. Every test of a backtest failed.
 - After a hole in one lane, the others had read ahead and dropped the files that they needed to start again. The first test of a hole damaged all lanes alike, and passed. It now also damages each alone.
+- A gap for sampled events is logged with an end in the future, so a backtest that started after its notice would have missed it. Found by reading. A lane's head now has such gaps.

@@ -7,7 +7,8 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 
 | The user says | Switch | If that is untrue |
 |---|---|---|
-| No earlier event matters | `rules apply --fresh`, `new key` | False violations |
+| No earlier event matters | `rules apply --fresh`, `rules backtest --fresh`, `new key` | False violations |
+| Only Java emitters send this type | `rules backtest --emitted` | False violations, for want of what was posted |
 | These are all the cluster's files | `rules apply --prune` | The rules in the team's other files go, with their instances |
 | The topic has only these types | `kafka --types` | Nothing waits for the others, which gives false violations |
 | Each partition has one writer, which sends heartbeats | `kafka --progress records` | Rules stand still on an idle partition, and one producer speaks for another that is down |

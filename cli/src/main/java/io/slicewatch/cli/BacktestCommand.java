@@ -48,8 +48,9 @@ final class BacktestCommand implements Callable<Integer> {
       description = "Print only the violations that these rules add to those in force, or remove.")
   boolean diff;
 
-  @Option(
-      names = "--fresh",
+  // This and --emitted make more of a backtest conclusive. They are off because each gives false
+  // violations if it is untrue. See journal/switches.md.
+  @Option(names = "--fresh",
       description =
           "Take it that nothing happened before the start. This can give false violations.")
   boolean fresh;

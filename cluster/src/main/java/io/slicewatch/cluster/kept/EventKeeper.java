@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.lane.LaneReplay;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -94,7 +95,7 @@ public final class EventKeeper implements Actor {
     EventRetention wanted = retention.get();
     long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
     long oldestNs =
-        services.clock().confirmedNs() - wanted.ageNs() - wanted.fileNs() - KeptLane.REACH_NS;
+        services.clock().confirmedNs() - wanted.ageNs() - wanted.fileNs() - LaneReplay.REACH_NS;
     for (KeptFile file : files) {
       if (file.startNs() >= oldestNs && bytes <= wanted.allowedBytes(roomBytes)) {
         break;

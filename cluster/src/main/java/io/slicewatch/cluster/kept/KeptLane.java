@@ -2,7 +2,6 @@ package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneRecords;
 import io.slicewatch.cluster.lane.LaneReplay;
-import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a lane's entries in order, each from whichever node's file has it. */
 final class KeptLane {
-  /** Events before a file may race with those this long after its start. */
-  static final long REACH_NS = 2L * Protocol.MAX_ERROR_NS;
-
   private final Playback.Pages pages;
 
   /** The files from which it may start, by first offset. */
@@ -35,7 +31,7 @@ final class KeptLane {
 
   /** The earliest time that can be judged by reading a lane from this file on. */
   static long usableFromNs(KeptFile file) {
-    return file.startNs() + REACH_NS;
+    return file.startNs() + LaneReplay.REACH_NS;
   }
 
   /** The least time that {@link #seek} takes, or the greatest long if no file is left. */

@@ -190,7 +190,7 @@ public final class Playback {
       BitSet rules = new BitSet();
       rules.set(0, program.rules().size());
       for (KeptLane lane : lanes) {
-        lane.state().openGaps().forEach(gap -> sink.apply(new GapNotice.Opened(0, gap), rules));
+        lane.state().unendedGaps().forEach(notice -> sink.apply(notice, rules));
       }
     }
 

@@ -105,7 +105,7 @@ public final class SliceStory implements Playback.Audience {
         case GapNotice.Stretch stretch
             when concernsRule(stretch.gap())
                 && Math.max(stretch.atNs(), stretch.untilNs()) >= fromNs ->
-            listener.gap(stretch.atNs(), stretch.gap(), stretch.untilNs());
+            listener.gap(Math.max(fromNs, stretch.atNs()), stretch.gap(), stretch.untilNs());
         case GapNotice.Ended ended -> {
           Gap gap = openGaps.remove(ended.gapId());
           if (gap != null && !untold.removeIf(opened -> opened.gapId() == ended.gapId())) {

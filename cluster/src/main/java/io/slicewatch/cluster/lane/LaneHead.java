@@ -39,6 +39,7 @@ record LaneHead(
     @Nullable Map<Integer, Long> leases,
     Note.@Nullable Trouble trouble,
     Note.@Nullable PostGap postGap,
+    @JsonInclude(Include.NON_EMPTY) @Nullable List<byte[]> gapsAhead,
     @Nullable List<Note.SenderDelay> senderDelays) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}

@@ -1,11 +1,17 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.wire.Protocol;
+import java.util.stream.Stream;
 import io.slicewatch.engine.gaps.Gap;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** A lane's state for a reader outside the lane, which follows its entries from a head on. */
 public final class LaneReplay implements LaneEntries {
+  /** What came before a head may race with, or be a gap for, events this long after its times. */
+  public static final long REACH_NS = 2L * Protocol.MAX_ERROR_NS;
+
   private final LaneState state;
 
   /** Makes that of an empty lane. */
@@ -31,10 +37,12 @@ public final class LaneReplay implements LaneEntries {
     return state.frontier();
   }
 
-  public List<Gap> openGaps() {
-    return SourceGaps.openGaps(
+  /** Notices, placed before everything else, of the gaps that reach past the entries so far. */
+  public List<GapNotice> unendedGaps() {
+    List<Gap> open = SourceGaps.openGaps(
         state.sources().stream()
             .filter(Source::hasOpenGap)
             .collect(Collectors.groupingBy(source -> source.gapId, Collectors.toSet())));
+    return Stream.concat(open.stream().map(gap -> new GapNotice.Opened(0, gap)), state.gapsAhead().notices()).toList();
   }
 }

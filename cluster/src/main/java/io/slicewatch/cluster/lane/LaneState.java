@@ -55,6 +55,7 @@ final class LaneState implements RecordSink {
   private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
   private final Map<Integer, Long> leases = new TreeMap<>();
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
+  private final GapsAhead gapsAhead = new GapsAhead();
   private final LastTimes lastTimes = new LastTimes();
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
@@ -183,6 +184,10 @@ final class LaneState implements RecordSink {
       recent[slot] = source;
     }
     return source;
+  }
+
+  GapsAhead gapsAhead() {
+    return gapsAhead;
   }
 
   LastTimes lastTimes() {
@@ -334,6 +339,7 @@ final class LaneState implements RecordSink {
   @Override
   public void gap(GapNotice notice) {
     greatestNs = Math.max(greatestNs, notice.atNs());
+    gapsAhead.take(notice, greatestNs());
     if (notice instanceof GapNotice.Stretch) {
       stretches.add(new LaneHead.Placed(notice.gapId(), notice.atNs()));
       if (stretches.size() > REMEMBERED_STRETCHES) {
@@ -508,6 +514,7 @@ final class LaneState implements RecordSink {
         leases,
         trouble,
         postGap,
+        gapsAhead.stored(),
         List.copyOf(senderDelays.values()));
   }
 
@@ -525,6 +532,7 @@ final class LaneState implements RecordSink {
     if (head.senderDelays() != null) {
       head.senderDelays().forEach(state::note);
     }
+    state.gapsAhead.restore(Objects.requireNonNullElse(head.gapsAhead(), List.of()));
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
     Set<Integer> returned =
