@@ -25,6 +25,33 @@ Nodes only serve bytes. The command replays the lane's state, and uses the feed'
 - **No rule passes the slowest event type** until all is read. A lane places a late drop by the frontiers of the rules in force, so for another rule it could fall behind the cut.
 - **Posted events are kept only as declared.** A rule about a new type would have seen none of them, and failed on every key. Hence the refusal, and `--emitted`.
 
+## Figures
+
+These are single runs of `bench` with its five rules. Three nodes, the load and the command shared three cores of a busy machine.
+
+| 100,000 events a second for 25 s | Alerts' p50 | p99 | Server CPU for a million |
+|---|---|---|---|
+| A new cluster that keeps nothing | 509 ms | 673 ms | 13.8 s |
+| A new cluster that keeps events | 515 ms | 1,294 ms | 16.3 s |
+| The same again, now warm, beside backtests at the lowest priority | 515 ms | 630 ms | 8.9 s |
+| And again, with a node killed | 488 ms | 888 ms | |
+
+So whether keeping costs p99 is not settled: the one cold pair says that it does, and the warm run shows no sign of it. Each copy takes about 40 bytes an event.
+
+| Command | Events | Time | Result |
+|---|---|---|---|
+| `rules backtest --fresh` | 2.5 million | 8.4 s | 2,249 violations, as many as were stored |
+| Without `--fresh` | 2.5 million | 9.3 s | 129 violations, all stored, and 2,125 inconclusive. The run was shorter than these rules' starting gap |
+| `events` | 2.5 million | 4.0 s | |
+| `--fresh`, after the node was killed | 7.5 million | | Exactly the 6,936 stored violations |
+| `--fresh`, after an overload that dropped 2.8 million, beside a browser test | 11.2 million | 51 s | Exactly the 1,162 stored violations |
+
+One engine does all the work, so a day at this rate would take hours. The next step is an engine for each range, as `check` has.
+
+## Not built: reading a Kafka topic
+
+An export for `check` would be short to write. But `check` takes times as exact and stops at a bad record, where a relay gives them 50 ms and makes a gap, so the two would differ. Records that `kafka` relays are kept like any others.
+
 ## Mistakes
 
 - The first version stopped as soon as one lane reached the end of its files, with the others unread. Every test of a backtest failed.

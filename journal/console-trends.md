@@ -20,3 +20,5 @@ The totals in `status` cannot give a rate. Each copy of a shard counts from its 
 | Back lost the place and the focus | Pages fill in after the browser has tried to restore them | Both are restored once the link appears by which the page was left |
 | Rules showed no doubt from drops | The status had only open gaps | Each rule has `in_doubt` |
 | Diagrams were unreadable on a phone | They shrank to fit | They keep their size, and scroll |
+
+With 2,249 stored verdicts, one call took 41 ms.
