@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * their tick.
  *
  * <p>A node that is paused or cut off closes no socket. But each session asks for an
- * acknowledgement about once a second, and when one is overdue the directory is asked who the
- * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
- * With a {@link Standby} there is no need to ask at first, since the backup tells if it takes over.
+ * acknowledgement every 1 to 2.5 s, and when one is overdue the directory is asked who the primary
+ * is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting. With a
+ * {@link Standby} there is no need to ask at first, since the backup tells if it takes over.
  *
  * <p>If the primary does not even tell the time, the fault may lie between here and there, or its
  * node may have no room for more connections. Another node is then asked to pass the connection on,
@@ -76,6 +76,7 @@ final class LaneConnection implements Platform.Listener {
   private long suspectAfterNs = SUSPECT_AFTER_NS;
   private int slownessFactor = LEAST_SLOWNESS;
   private final QueuedReadings queue = new QueuedReadings();
+  private boolean isSlow;
   private boolean awaitsTime;
   private boolean awaitsReply;
   private long awaitingSinceNs;
@@ -150,6 +151,11 @@ final class LaneConnection implements Platform.Listener {
   /** Returns whether its sources leave longer than usual between acknowledgements. */
   boolean answersSeldom() {
     return isCrowded() && !standby.parkedAt().isEmpty();
+  }
+
+  /** Returns whether the last frame that the lane timed took far longer to arrive than usual. */
+  boolean isSlow() {
+    return isSlow;
   }
 
   boolean isCongested() {
@@ -422,6 +428,10 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void observe(ClockReading reading) {
+    if (!reading.equals(ClockReading.NONE)) {
+      long wayNs = reading.receivedNs() - sender.clusterTime().fromMonotonic(reading.stampNs());
+      isSlow = wayNs - ClockHistory.SHORTEST_STOP_NS > sender.clusterTime().errorNs();
+    }
     if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())) {
       sender.readings().heard();
     } else {

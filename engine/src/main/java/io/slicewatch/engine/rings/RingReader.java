@@ -147,7 +147,7 @@ public final class RingReader {
     }
   }
 
-  private RingInstance read(RingPart part, long row) {
+  RingInstance read(RingPart part, long row) {
     RowRing ring = part.ring;
     ring.read(row, image.words);
     key.load(ring, row);
@@ -170,7 +170,7 @@ public final class RingReader {
   }
 
   public boolean hasInstances(int rule) {
-    return store.hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
+    return hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   /** Returns how many instances there are, of all rules. */
@@ -233,5 +233,20 @@ public final class RingReader {
     RowRing ring = part.ring;
     key.load(ring, page.address(number));
     return key.positions(store.program, ring.layout(), ring.keyMask, key.bytes, 0).first();
+  }
+
+  /** Whether a rule has an instance here with a deadline in (afterNs, untilNs]. */
+  public boolean hasDue(int rule, long afterNs, long untilNs) {
+    for (RingPart part : store.partsOf(rule)) {
+      if (part.ring.rows > 0 && !part.forEachDue(afterNs, untilNs, (_, _) -> false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns how many pages a search for a rule's children asks. Each has up to 256 KiB of rows. */
+  public int pageCount(int rule) {
+    return store.partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
   }
 }
