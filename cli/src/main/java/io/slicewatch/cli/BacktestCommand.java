@@ -50,7 +50,8 @@ final class BacktestCommand implements Callable<Integer> {
 
   // This and --emitted make more of a backtest conclusive. They are off because each gives false
   // violations if it is untrue. See journal/switches.md.
-  @Option(names = "--fresh",
+  @Option(
+      names = "--fresh",
       description =
           "Take it that nothing happened before the start. This can give false violations.")
   boolean fresh;

@@ -5,7 +5,6 @@ import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneRecords;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Spill;
 import io.slicewatch.engine.order.TraceSink;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+
 /**
  * The closed gaps that end long after all else in a lane's log, as those of sampled events do. A
  * reader that starts from a head would otherwise never hear of them.
@@ -16,7 +17,8 @@ final class GapsAhead {
   void take(GapNotice notice, long loggedNs) {
     longestByTypes.values().removeIf(gap -> gap.untilNs() <= loggedNs);
     if (notice instanceof GapNotice.Stretch gap && gap.untilNs() - LaneReplay.REACH_NS > loggedNs) {
-      longestByTypes.merge(gap.gap().types(), gap, (one, other) -> one.untilNs() > other.untilNs() ? one : other);
+      longestByTypes.merge(
+          gap.gap().types(), gap, (one, other) -> one.untilNs() > other.untilNs() ? one : other);
     }
   }
 
@@ -30,6 +32,7 @@ final class GapsAhead {
 
   /** Each of them, placed before everything else. */
   Stream<GapNotice> notices() {
-    return longestByTypes.values().stream().map(gap -> new GapNotice.Stretch(0, gap.gap(), gap.untilNs()));
+    return longestByTypes.values().stream()
+        .map(gap -> new GapNotice.Stretch(0, gap.gap(), gap.untilNs()));
   }
 }

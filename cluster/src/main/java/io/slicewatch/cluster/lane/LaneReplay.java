@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.Protocol;
-import java.util.stream.Stream;
-import io.slicewatch.engine.gaps.Gap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A lane's state for a reader outside the lane, which follows its entries from a head on. */
 public final class LaneReplay implements LaneEntries {
@@ -39,10 +39,13 @@ public final class LaneReplay implements LaneEntries {
 
   /** Notices, placed before everything else, of the gaps that reach past the entries so far. */
   public List<GapNotice> unendedGaps() {
-    List<Gap> open = SourceGaps.openGaps(
-        state.sources().stream()
-            .filter(Source::hasOpenGap)
-            .collect(Collectors.groupingBy(source -> source.gapId, Collectors.toSet())));
-    return Stream.concat(open.stream().map(gap -> new GapNotice.Opened(0, gap)), state.gapsAhead().notices()).toList();
+    List<Gap> open =
+        SourceGaps.openGaps(
+            state.sources().stream()
+                .filter(Source::hasOpenGap)
+                .collect(Collectors.groupingBy(source -> source.gapId, Collectors.toSet())));
+    return Stream.concat(
+            open.stream().map(gap -> new GapNotice.Opened(0, gap)), state.gapsAhead().notices())
+        .toList();
   }
 }

@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LaneReplayTest {
   private static final long MINUTE_NS = 60_000_000_000L;
