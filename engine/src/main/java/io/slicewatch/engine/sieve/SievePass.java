@@ -4,13 +4,16 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
+import io.slicewatch.engine.rings.Stays;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** One pass of a {@link Sieve}, for rules that have the same cut. */
 final class SievePass {
@@ -227,8 +231,7 @@ final class SievePass {
       }
       int most = sieve.rowsPerPass;
       boolean isDone =
-          rings.handOverDue(
-                  rule, cutNs, settledNs, state -> !terms.family.endsSilently(member, state), most)
+          handOverSettled(terms.family, member, cutNs, settledNs)
               && (settledNs == times.untilNs()
                   || rings.handOverDue(rule, settledNs, times.untilNs(), _ -> true, most))
               && (surelyNs == settledNs
@@ -236,8 +239,28 @@ final class SievePass {
       if (!isDone) {
         sitOut(terms, 1L << member);
       }
-      terms.hasDue = terms.hasDue || (!extent.isExact() && rings.hasDue(rule, cutNs, settledNs));
+      terms.hasDue =
+          terms.hasDue || (!extent.isExact() && rings.reader().hasDue(rule, cutNs, settledNs));
     }
+  }
+
+  /** After a mass loss millions of deadlines fail, of which the engine would list a few. */
+  private boolean handOverSettled(RuleFamily family, int member, long cutNs, long settledNs) {
+    int rule = family.rule(member).index();
+    IntPredicate states = state -> !family.endsSilently(member, state);
+    if (!engine.gaps().samplesSuspects(rule)) {
+      return rings.handOverDue(rule, cutNs, settledNs, states, sieve.rowsPerPass);
+    }
+    int mask = family.rule(member).fullMask();
+    Stays<RingInstance> isUnheard =
+        (due, deadlineNs) -> {
+          Instance.Story story = due.storyIfOnlyOpened();
+          return story != null
+              && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
+              && family.onlyFails(member, due.state)
+              && engine.gaps().failsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
+        };
+    return rings.handOverDueUnless(rule, cutNs, settledNs, states, isUnheard, sieve.rowsPerPass);
   }
 
   private void handOverChildren(IntList parents, PassTerms terms) {
