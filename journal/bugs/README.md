@@ -382,3 +382,8 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1040](N1040-a-stalled-reading-counts-as-a-retry.md) | fixed | a reading that the same stall had held up counted as a retry |
 | [N1080](N1080-many-parents-stop-a-rule.md) | fixed | with events of over 64 parents in one pass, a rule could stay at its cut for ever |
 | [N1081](N1081-slow-commits-stop-the-frontier.md) | fixed | with commits over a second apart, a lane's frontier could stand still |
+| [N1020](N1020-a-push-of-3-ms-is-not-told.md) | fixed | a jump of 3 ms in the leader's every clock could go unreported |
+| [N1021](N1021-stated-error-on-a-slow-link.md) | fixed | on a slow link, an emitter stated an error of 4 ms while its events had bounds of hundreds |
+| [N1160](N1160-late-event-lost-its-wide-bound.md) | fixed | a refused event lost its wide bound |
+| [N1200](N1200-stopped-text-is-not-withdrawn.md) | fixed | a replaced text's false violation was not withdrawn |
+| [N1230](N1230-a-drop-between-two-guesses.md) | open | the oracle looks for a drop's gap at the wrong time, after several guesses of the time |
