@@ -48,6 +48,8 @@ final class BacktestCommand implements Callable<Integer> {
       description = "Print only the violations that these rules add to those in force, or remove.")
   boolean diff;
 
+  // This and --emitted make more of a backtest conclusive. They are off because each gives false
+  // violations if it is untrue. See journal/switches.md.
   @Option(
       names = "--fresh",
       description =

@@ -5,7 +5,6 @@ import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneRecords;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Spill;
 import io.slicewatch.engine.order.TraceSink;
@@ -190,7 +189,7 @@ public final class Playback {
       BitSet rules = new BitSet();
       rules.set(0, program.rules().size());
       for (KeptLane lane : lanes) {
-        lane.state().openGaps().forEach(gap -> sink.apply(new GapNotice.Opened(0, gap), rules));
+        lane.state().unendedGaps().forEach(notice -> sink.apply(notice, rules));
       }
     }
 
