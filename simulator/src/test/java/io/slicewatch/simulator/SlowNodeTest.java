@@ -1,8 +1,8 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
@@ -79,8 +79,12 @@ class SlowNodeTest {
     try (Pingers rig = new Pingers(5, 1, 0)) {
       List<Integer> pair = rig.lane(0).open().holders();
       long opensNs = rig.world.elapsedNs() + Duration.ofMillis(1500).toNanos();
-      rig.world.network().setFilter((from, to, message) ->
-          message instanceof ControlMessage.Ping && pair.containsAll(List.of(from.node(), to.node())) && rig.world.elapsedNs() < opensNs);
+      rig.world
+          .network()
+          .setFilter((from, to, message) ->
+              message instanceof ControlMessage.Ping
+                  && pair.containsAll(List.of(from.node(), to.node()))
+                  && rig.world.elapsedNs() < opensNs);
       rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
       Host primary = rig.world.host(pair.getFirst());
       primary.pause();

@@ -75,7 +75,7 @@ public sealed interface ControlMessage extends Message {
       List<Integer> unreachable,
       List<Integer> foundRunning,
       List<Integer> foundSlow,
-List<Integer> foundLossy,
+      List<Integer> foundLossy,
       boolean isSlow,
       boolean isStopping) {}
 

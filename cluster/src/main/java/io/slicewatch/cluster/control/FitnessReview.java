@@ -41,7 +41,11 @@ final class FitnessReview {
 
   /** Takes a node's report, and tells whether it should be reviewed at once. */
   boolean record(Member member, Health health, long nowNs) {
-    health.foundSlow().forEach(node -> complaints.put(node, new Complaint(member.id(), nowNs, health.foundLossy().contains(node))));
+    health
+        .foundSlow()
+        .forEach(node ->
+            complaints.put(
+                node, new Complaint(member.id(), nowNs, health.foundLossy().contains(node))));
     if (health.isSlow()) {
       admittedNs.put(member.id(), nowNs);
       lastSlowNs.put(member.id(), nowNs);
@@ -109,7 +113,11 @@ final class FitnessReview {
       return Fitness.FIT;
     }
     Complaint back = complaints.get(complaint.by);
-    boolean isMutual = back != null && back.by == node && node > complaint.by && (complaint.isOfLoss || back.isOfLoss);
+    boolean isMutual =
+        back != null
+            && back.by == node
+            && node > complaint.by
+            && (complaint.isOfLoss || back.isOfLoss);
     boolean isCredible = !admittedNs.containsKey(complaint.by);
     return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
   }

@@ -95,7 +95,7 @@ final class HealthCheck {
         unreachable,
         List.copyOf(found.keySet()),
         links.slowNodes(),
-links.lossyNodes(),
+        links.lossyNodes(),
         links.isSelfSlow(),
         isStopping);
   }
