@@ -61,3 +61,4 @@ A parent that sets a variable made each order of its events a scenario of its ow
 At 20,000 events a second on three nodes, with bounds of 50 ms, such a rule's p99 fell from 4,641 ms to 606, and the cost from 91 CPU-s per million events to 32.
 
 Ten dear rules were each run once beside a cheap one. At 5 ms every p99 was under 0.7 s. At 50 ms all were under 2 s, but one that keeps a key's latest value only just: 1.85 s.
+With the emitters' own stamps, eight were under 0.7 s while a second cluster and a build shared the four cores. The other two then took 2.7 and 6.3 s, and 0.6 s each with the cores to themselves.
