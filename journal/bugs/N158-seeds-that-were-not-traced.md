@@ -55,4 +55,4 @@ whose bound of 1 s spans the deadline. An engine with no sieve makes the same su
 | 62000376 | `506a0f97` | The oracle was too strict. The new leader had the votes of four restarted nodes, and a one-way cut kept it from hearing the fifth. Emitters gave the time only within 3.8 ms, where 2 ms are needed, so it rightly guessed. The oracle refused that because some node still had the time. It has not been changed |
 
 Of 300 new seeds from 161000000, 298 passed. In 161000002 a scout's violation is the engine's suspect, under a `died` gap whose types only read in that state. 161000052 has a `clock` gap that no fault allows.
-Neither was traced to its cause. Every step in the first one's evidence is the engine's, and the second's gap comes from a lane.
+The first is [N1240](N1240-harmless-race-inside-a-harmless-gap.md). The second has the cause of [N1022](N1022-a-vote-with-a-negative-trip.md), and passes on the same commit once a vote with a negative trip is refused. No verdict was false in either.

@@ -23,6 +23,36 @@ final class GapsInRacesTest extends StampedScenarios {
       event order(k: key) event ship(k: key)
       rule shipped per k { expect order followed by ship within 10s }
       """;
+  private static final String SEALED =
+      """
+      event seal(k: key) event knock(k: key) event open(k: key)
+      rule sealed per k {
+        state start   { on seal -> sealed  on knock or open -> visited }
+        state visited { after 1s -> done }
+        state sealed  { on open fail "opened" }
+      }
+      """;
+
+  @Test
+  void aGapOfEventsThatAStateIgnoresSparesNoFailureThere() {
+    emit(0, 1, "guard", "seal");
+    gap("knock", 1000, 9000);
+    emit(4000, 5, "guard", "knock");
+    emit(5000, 5, "visitor", "open");
+
+    assertThat(failures(SEALED)).containsExactly("violation 5000");
+  }
+
+  @Test
+  @KnownBug("N1240")
+  void norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores() {
+    emit(0, 1, "guard", "seal");
+    gap("knock", 1000, 9000);
+    emit(4999, 5, "guard", "knock");
+    emit(5000, 5, "visitor", "open");
+
+    assertThat(failures(SEALED)).containsExactly("violation 5000");
+  }
 
   @Test
   void aGapThatStartsWithinAFailingEventsBoundMayHaveSparedIt() {
