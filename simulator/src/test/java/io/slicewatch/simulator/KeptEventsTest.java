@@ -17,6 +17,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.cluster.lane.PostDesk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ class KeptEventsTest extends ClusterScenario {
       event bill(bill: key, note: text)
       event pay(bill: key)
       rule paid per bill { expect bill followed by pay within 2s }
+      event hold(case: key) event capture(case: key)
+      rule settled per case { expect hold followed by capture within 1s }
       """;
 
   private final Operator operator = new Operator(cluster);
@@ -130,6 +133,24 @@ class KeptEventsTest extends ClusterScenario {
     run(5000);
     trade(1);
     run(5000);
+
+    backtest(sinceNs);
+    assertThat(violated(found)).isEmpty();
+    assertThat(found).anyMatch(Verdict::suspect);
+  }
+
+  @Test
+  void soDoesASampledFeedWhoseGapWasLoggedBeforeTheStart() {
+    Application desk = connect("desk", "hold");
+    long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
+    long sinceNs = world.trueTimeNs() + Duration.ofSeconds(40).toNanos();
+    for (int second = 0; second < 55; second++) {
+      operator.ask(PostDesk.address(0), SampledFeedTest.batch(shop.clusterTimeNs(), untilNs), _ -> {});
+      run(1000);
+      if (second == 48) {
+        desk.emit("hold", Map.of("case", "sampled"));
+      }
+    }
 
     backtest(sinceNs);
     assertThat(violated(found)).isEmpty();
