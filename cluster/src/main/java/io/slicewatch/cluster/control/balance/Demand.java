@@ -28,7 +28,7 @@ final class Demand {
   static final int LEAST_SAMPLES = 28;
 
   /** For forecasts, until steps have proved cheaper. Dearer ones are left to the reports. */
-  static final double MOST_SECONDS_A_STEP = 150e-9;
+  static final double MOST_SECONDS_A_STEP = 100e-9;
 
   /** A report covers two seconds, and takes up to as long to arrive. */
   static final int SECONDS_TO_MEASURE = 4;
