@@ -101,3 +101,30 @@ Default inlining, in section 3, doubled the compiler's time for a minute, with n
 peers 0.33 and 0.26; the compiler 0.27 and 0.29. The worst p99 of the first 10 s was 1.9 and 4.6 s, and 1.2, 0.87 and 1.1. The release's first run was stopped 20 s behind, while the machine waited 239 s.
 
 The same command had given 6.97, 7.39 and 6.76 for the release against 5.24, 5.43 and 5.75 for `db99842`, the first commit with the sieve: 0.78. Before the sieve, with `CORES=5 --warmup 30 --seconds 40`, it gave 8.2, 6.6 and 6.6 against 7.0, 6.6 and 6.7 for `1450ddc`.
+
+## 7. Another host, and a node killed
+
+`KILL_AFTER=57`, `--rate 2000000 --warmup 40 --seconds 17`, from cold. The kill came about 45 s into the load. *Before* is `c15f38d`. *After* forecasts a step at 100 ns and not 150, and runs the load with G1 and a pause goal of 30 ms.
+
+| | Waited, s | Cuts at | p99 by 5 s, up to the kill | Then |
+|---|---|---|---|---|
+| Before | 15 | | None, 8.1, 12, 14 | Stopped at 20 s. It was the machine's first run, and collectors spent 1.7 cores in the kernel |
+| After | 137 | | 3.7, 6.2, 5.5, 6.5, 6.4, 7, 7, 6.3, 3.8 | Stopped at 48 s, when `status` showed a lag of over 12 s |
+| Before | 187 | 3 s | 2.9, 7.2, 9.4, 9, 9, 7.7, 7.4, 6.6, 5.7 | Stopped likewise at 51 s |
+| After | 21 | | 2.7, 2.7, 0.99, 0.9, 0.86, 0.9, 1.7, 0.89, 0.88 | p99 7.8 s, and **[one alert missing](bugs/N1060-alert-missing-after-a-kill.md)**. 3.60 CPU-s per million |
+| Before | 2 | 4 and 28 s | 2.6, 2, 1.5, 1.2, 1, 0.97, 1.5, 0.92, 0.9 | Right. p99 7.3 s, and 3.4 s to be accepted. 3.36 CPU-s per million |
+| After | 1 | | 1.6, 1.1, 1.3, 0.89, 0.98, 1.2, 1.4, 0.9, 1.2 | p99 7.9 s. Stopped likewise at 63 s, after the load had ended |
+
+So section 5 does not hold on every host: the three runs on a fresh or busy one stayed 6 s behind or more. The lower forecast is kept, since no run with it made a cut.
+
+**A guess that did not pay.** About one period in five has a p99 some 0.4 s above the rest, and the load falls 0.3 to 0.8 s behind its plan at times, where the release's fell 0.1. I blamed the load's collector. With G1 it still
+fell 927 ms behind, and those periods remained, so that change is not kept.
+
+## What is left
+
+- The missing alert.
+- **After a kill, p99 is 7 to 8 s,** where the aim is 2. In the three calm runs the nodes used only about 7 cores meanwhile, so it may not be CPU. Not traced.
+- The periods at 1.2 s, which keep p99 at full state over 1 s. Not traced.
+- A cold start on a fresh or busy host. Touching the heap in advance has not been tried at this size.
+- Cost. Shards and the logs' threads are about 55% and 33% of it.
+- Ten minutes at full state, and so the count of moves in them. Checkpoints were not timed apart.
