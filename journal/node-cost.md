@@ -111,6 +111,9 @@ A source now causes 2.2 reads and 0.5 writes a second, where it caused about 4 a
 
 **What is left is mostly waking up.** Four nodes exchange 1,450 messages a second whatever the rate, and each wakes three threads whose caches are cold. That and the syncs take about half a core in all.
 
+**An idle node gained little.** Three nodes with the example windows, from 110 s to 130 s on the busy machine, took 3.8% of a core each before and 3.6 after, besides 1.3 for the compilers. The controller has 1.1 of that, and the logs 0.8.
+The bytes on the network and the cost of `emit` were not worked on.
+
 | Tried or weighed | |
 |---|---|
 | Padding each write to whole blocks | A write and sync of 500 KB took 279 and 317 µs against 387 and 406. That is 16 ns an event, and files would end in zeros |
