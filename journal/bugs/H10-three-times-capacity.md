@@ -47,3 +47,4 @@ Two nodes of one core, which check about 750,000 events a second, were offered 1
 | After | 384,000 | 6 | 54 s behind 40 s after the overload, and 18 s when the load ended 10 s later |
 
 No alert was false or missing. **The target is still missed, and the worst stretch got worse:** for 40 s the slowest rule checked nothing. In that time nearly half of the shards' work was a storm of deadlines in the engine, with their marks and cases.
+With 2,000 sources the same run was 74 s behind some 25 s after the load's end, and still losing ground. It was stopped there, so its alerts were not checked.
