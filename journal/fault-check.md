@@ -197,3 +197,38 @@ A first change allowed any doubt about the keys of that post, and a reviewing mo
 |---|---|---|
 | `ClientsTest.anAgentsLogIsListedWithItsEventsAndNotItsBytes` | It called only the first node, which an earlier case kills if that leads a certain lane | It is given every node |
 | `KafkaTest.badRecordsAreGapsAndProducersThatShareAPartitionAreOrderedByTime` | Its last record is unreadable, and that gap may reach back to the last promise. The test gave the command 200 ms to make one. With no pause it failed in the same way | It waits for an earlier violation first, and demands the same |
+
+## Crowded lanes, look-ups and backtests
+
+A model tester who wrote none of the code ran these on real processes, on seven to fourteen shared cores, from 994aba37 to 38b79e30. Each is one run. *The second check* is the Python one above, here with about 290 idle sources on each lane, so that frames may be tentative.
+
+| Run | Result |
+|---|---|
+| `local --partitions --sources 1800 --rate 10000`, seed 61001, with kills, pauses, cuts, rolling restarts and a kill of all | Passed. After the kill of all, alerts were up to 32 s late, of which 30 s are the wait for sources |
+| The same on five nodes in three zones, seed 61002, with an old disk and lost packets | Passed, with 953 moves of sources |
+| `bench --profile churn`, 1,600 sources, while nodes are killed, restarted and added | Every verdict right |
+| The second check: applications killed in a failover, with this emitter and with that of 8f41992a; suspended hosts; untagged hand-offs over a slow link | All four passed. The last two first could not start, by a wrong path in the harness |
+| Twelve rules with look-ups and six without, under races, drops, late events, silent and retired sources, edits, suspensions and kills. The oracle does the look-ups itself, and gives the result to `check` | No false or missed violation in 115,000 events, in three runs |
+| In one of those, a backtest after every node was killed | Exactly the 58,429 stored violations |
+| The upgrade from 8f41992a under load | **Failed**, see below. It recovered, and nothing was lost or false |
+| Late news after an edit; a backtest of a sampled feed | [N1200](bugs/N1200-stopped-text-is-not-withdrawn.md) and [N1202](bugs/N1202-backtest-misses-sampling.md). Both were found by reading, and no random run met them |
+
+**The upgrade** gave 14 needless `late` verdicts. A source that posts promises with no `error_ms` was exact under 8f41992a, and has 50 ms now. So the bounds of its first events after the upgrade reach into time that was judged by its old promise.
+They are accepted, and are also a gap of that second. A control that stated `error_ms=50` throughout passed. This is not fixed: state the error before upgrading.
+
+Teams under load, and Kafka's new formats, were only read.
+
+### Changed tests, as that tester read them
+
+| Change | As strict as before? |
+|---|---|
+| `SlowAnswersTest`, `RacingShards`, `WallClockAgesTest`, and the simulator's oracle for windows | Stricter |
+| `CostOfRacesTest` | Yes. The earlier test stays, beside a harder one |
+| `SourceMovesTest` | Yes. It now asserts its own premise |
+| `FakeLane` | Yes for ordinary frames. A tentative record that comes again is compared in all but its bounds, which the lane does not use |
+| `BatchMatcherTest`, `BusyTotalsTest`, and `BalancerTest`'s fast growth | They follow the product: an order that is gone, other keys, and a load that scales with the limit on rows. The remaining assertions are unchanged in kind |
+| The simulator's oracle for look-ups | Other rules lose nothing. Those with look-ups need give only suspects from about their first loss or gap on, so needless doubt after it cannot show |
+| `History.timeByGuessNs` | No. It dates more events by the guess, though only a newcomer's, between a guess and its first contact |
+| `Guesses` | **No.** It allows a `clock` gap in three more cases. Each goes by which faults struck in the last 30 s, and not by whether they touched that node or its round trips. This can hide needless doubt, but no false violation |
+| `GrowthTest` | **In part.** It has three more checks, but the first seconds after every copy is live are no longer counted, and it picks another victim |
+| Every third seed of the simulator is crowded | **No.** That includes 118 of the 309 seeds that were kept in `seeds.csv`, which now take another course. Zones and look-ups got ranges of their own |
