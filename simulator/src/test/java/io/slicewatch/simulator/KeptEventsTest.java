@@ -9,6 +9,7 @@ import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.KeptFile;
 import io.slicewatch.cluster.kept.Playback;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -17,7 +18,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.cluster.lane.PostDesk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,7 +145,8 @@ class KeptEventsTest extends ClusterScenario {
     long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
     long sinceNs = world.trueTimeNs() + Duration.ofSeconds(40).toNanos();
     for (int second = 0; second < 55; second++) {
-      operator.ask(PostDesk.address(0), SampledFeedTest.batch(shop.clusterTimeNs(), untilNs), _ -> {});
+      operator.ask(
+          PostDesk.address(0), SampledFeedTest.batch(shop.clusterTimeNs(), untilNs), _ -> {});
       run(1000);
       if (second == 48) {
         desk.emit("hold", Map.of("case", "sampled"));
