@@ -16,7 +16,7 @@ each machine's own core, and processors differ by up to twofold. The tunnels' CP
 | Load | Result |
 |---|---|
 | 1.28M/s from 12,800 sources, to start in 33 s | It never started. A load machine needed about 55 to 95 s to connect its 800 sources, and the first, which also polls `status`, 175 s |
-| The same, to start in 125 s | Void, and stopped after a minute with no verdict checked. The first load machine missed the start, and the other 15 had no idle time. Alerts were about 20 s late, and lanes applied backpressure. The one primary that was looked at was 48% idle |
+| The same, to start in 125 s | Void, and stopped after a minute with no verdict checked. The first load machine missed the start, and the other 15 had no idle time. Alerts were about 20 s late, and lanes applied backpressure. The one primary that was looked at was 48% idle. Four healthy nodes were called [slow](slow-nodes.md), two of them by a fault that has since been fixed |
 | 512,000/s from 5,120 sources, for 110 s after 50, with two faults | All 15,150 verdicts were right, and none inconclusive. p99 was 2.76 s, at 16.9 CPU-s per million, with 14 moves. The busiest node had 1.54 times the mean |
 
 | The worst alert at 512,000/s | 8f41992a, with shared senders | Now |
