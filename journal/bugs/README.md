@@ -387,3 +387,9 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1160](N1160-late-event-lost-its-wide-bound.md) | fixed | a refused event lost its wide bound |
 | [N1200](N1200-stopped-text-is-not-withdrawn.md) | fixed | a replaced text's false violation was not withdrawn |
 | [N1230](N1230-a-drop-between-two-guesses.md) | open | the oracle looks for a drop's gap at the wrong time, after several guesses of the time |
+| [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
+| [N1060](N1060-alert-missing-after-a-kill.md) | open | one alert never came, in a run of the whole load with a node killed |
+| [N1082](N1082-clock-gap-after-nodes-jump.md) | fixed | a source with a good clock gets a `clock` gap when nodes' clocks jump |
+| [N1202](N1202-backtest-misses-sampling.md) | fixed | a backtest missed a sampled feed's gap |
+| [N1203](N1203-held-request-is-late.md) | open | a numbered sender's first request can be late by the receiver's own delay |
+| [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | open | a race that changes nothing, inside a gap that changes nothing, makes a suspect |

@@ -6,7 +6,7 @@ import io.slicewatch.engine.paths.*;
 import io.slicewatch.rules.program.Program;
 import java.util.*;
 
-/** The shard's side of LaneStages. It keeps no rows: each match steps a row of its usual shape. */
+/** The shard's side of LaneStages, for commit ccd6ff20. Each match steps a row of its usual shape. */
 public final class ShardStages {
   final Sources sources = new Sources();
   final SourceRefs refs = new SourceRefs();
