@@ -257,21 +257,7 @@ public final class Part {
       return expectations.outstanding() == 0 ? new Progress(lastNs, lastNs, 0) : Progress.NONE;
     }
     try {
-      long askedNs = nowNs();
-      var status = target.status();
-      Progress progress = Progress.of(status, rules);
-      log.accept(
-          "READING end=%s known=%s partial=%s busy=%d out=%d unpub=%d past=%d took=%d"
-              .formatted(
-                  progress.judgedNs() >= lastNs,
-                  progress.judgedNs() != Progress.UNKNOWN,
-                  status.path("rules").toString().contains("\"partial\":true"),
-                  status.path("shards").valueStream().filter(s -> s.toString().contains("\"busy\"")).count(),
-                  expectations.outstanding(),
-                  progress.unpublished(),
-                  progress.judgedNs() == Progress.UNKNOWN ? 0 : (progress.judgedNs() - lastNs) / MILLISECOND_NS,
-                  (nowNs() - askedNs) / MILLISECOND_NS));
-      return progress;
+      return Progress.of(target.status(), rules);
     } catch (RuntimeException unreachable) {
       log.accept("cannot read the cluster's status: " + unreachable.getMessage());
       return Progress.NONE;
