@@ -30,6 +30,8 @@ record Progress(long nowNs, long judgedNs, long unpublished) {
             .valueStream()
             .filter(rule -> rules.contains(rule.path("name").asString("")))
             .filter(rule -> rule.hasNonNull("lag_ms"))
+            // A busy copy shows a lag of its own, but is left out of its rules' lags.
+            .filter(rule -> !rule.path("partial").asBoolean(false))
             .map(rule -> rule.required("lag_ms").asLong())
             .toList();
     if (lagsMs.size() < rules.size() || !answerForEveryKey(shards)) {

@@ -50,6 +50,19 @@ class EndingTest {
     assertThat(judgedNs(status.formatted(""))).isEqualTo(Progress.UNKNOWN);
   }
 
+  @Test
+  void progressIsUnknownWhileARulesLagLeavesOutABusyCopy() {
+    String status =
+        """
+        {"time": "1970-01-01T00:00:10Z",
+         "rules": [{"name": "a", "lag_ms": 5, "partial": true}, {"name": "b", "lag_ms": 5}],
+         "shards": [{"first": "0", "last": "7fffffffffffffff", "live": true, "lag_ms": 5},
+                    {"first": "8000000000000000", "last": "ffffffffffffffff", "live": true,
+                     "phase": "busy", "lag_ms": 7000}]}
+        """;
+    assertThat(judgedNs(status)).isEqualTo(Progress.UNKNOWN);
+  }
+
   private static long judgedNs(String status) {
     return Progress.of(JsonMapper.shared().readTree(status), Set.of("a", "b")).judgedNs();
   }
