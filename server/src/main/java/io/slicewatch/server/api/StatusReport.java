@@ -110,6 +110,8 @@ record StatusReport(
       long unpublishedVerdicts) {}
 
   static StatusReport of(Survey survey, int node) {
+    // Read before any lag, so that the time less a lag never overstates how far checking has got.
+    long nowNs = survey.nowNs();
     ClusterMap map = survey.map();
     ControllerStatus controller = survey.controller();
     RulesInForce rules = RulesInForce.of(survey.view());
@@ -125,7 +127,7 @@ record StatusReport(
         partsLeftOut(survey, ruleViews),
         blindness.stream().map(BlindRule::rule).toList(),
         blindness,
-        Words.time(survey.nowNs()),
+        Words.time(nowNs),
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null
             : Integer.valueOf(controller.leader()),
