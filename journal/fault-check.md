@@ -78,7 +78,7 @@ could reach nothing. It now gives them three current members after each drain.
 `alerts --follow` began to let alerts pass a storm, and the check required the log's order of it. Since a3fc858 there are
 two such commands. One has `--show-cursor`, and is held to the log's order like the three HTTP followers. The default one must
 get the same IDs as each list, as often, in any order. A second reader found this as strict as before: sorted lists are
-compared and not sets, so a skip and a repeat both show, and `CheckerTest` plants each. Only the order of the default command
+compared and not sets, so a skip and a repeat both show, and `HistoryCheckerTest` plants each. Only the order of the default command
 is no longer judged, and the docs no longer promise it. Printed waits are to the first follower, which may now be the one ahead.
 
 ## On real machines
@@ -189,7 +189,7 @@ With the old clients but a lane's primary as the victim of the empty disk, that 
 was also late news, as [the manual](../docs/http.md) says. The check did not know that. The timing and the workload are unchanged.
 
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
-`CheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
+`HistoryCheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
 
 ## Two tests that failed by chance
 

@@ -25,6 +25,6 @@ The command also stopped for `request.timeout.ms=30000` in `--config` (part of H
 **Cause.** Java's client fails the exchange for such an answer, and the status was read only from a whole exchange.
 
 **Fix.** The head decides, so a 200 whose body is cut short counts too. For this 204 the client never shows the head, and its exception's message is the only sign.
-`PosterTest` fails if a JDK changes it.
+`JsonPosterTest` fails if a JDK changes it.
 
 **Cost.** None.

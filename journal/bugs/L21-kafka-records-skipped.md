@@ -27,7 +27,7 @@ same holes. A batch and its receipt have a new optional member. A tester saw an 
 | A backlog of up to 37 s just after a leader was lost | "Behind" was told from the promise less the 35 s that promises then lag, though the promise had not yet fallen back | It is told from when the last look that has been reached was taken |
 
 Reading the settings every few seconds was the first idea, and would not do: a command that wakes from a pause fetches before it reads them. The look now also does the rereading for `min.insync.replicas`, which had a mechanism of its own.
-`PartitionTest` has the first two rows, and `ProgressTest` the third. Without `DescribeConfigs`, any topic with transactions now gets a gap after a stop of over 2 s.
+`PartitionTest` has the first two rows, and `PartitionProgressTest` the third. Without `DescribeConfigs`, any topic with transactions now gets a gap after a stop of over 2 s.
 
 **Limits.** Kafka keeps no history of settings, so compaction that was turned off while no command ran cannot be known. A position that baf7057 stored has no epoch until its next record, so until then an unclean election that refills
 the same offsets is not seen. On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.

@@ -14,7 +14,7 @@ Sending an accepted verdict again would be a better test than an empty one, but 
 now has 20 single alerts whatever the others do. A grouped alert never changes once it has fired: later verdicts are saved up for 10 s, or a minute for
 suspects, and fire as a new one. The cursor waits for them.
 
-**Tests.** `BacklogTest.aReceiverThatTakesOnlyEmptyTestsAndOtherSubjectsLosesNothing`, `AlertmanagerTest.aNoisyRuleLeavesOthersTheirOwnAlertsAndHasEveryViolationCounted`.
+**Tests.** `DeliveryBacklogTest.aReceiverThatTakesOnlyEmptyTestsAndOtherSubjectsLosesNothing`, `AlertmanagerTest.aNoisyRuleLeavesOthersTheirOwnAlertsAndHasEveryViolationCounted`.
 
 **Cost.** A noisy rule keeps up to 60 grouped alerts firing where it had two. They have a new label, `until`.
 

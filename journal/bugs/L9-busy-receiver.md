@@ -14,6 +14,6 @@ A notice of losses stays until it is accepted, or is blamed while verdicts pass.
 
 A verdict that always gets a 500 is now tried for ever. That would have held up every new alert by the retry pause of 15 s, so the pause now applies only to what is set aside.
 
-**Tests.** `BacklogTest.aBusyReceiverLosesNothingThoughItTakesOneNowAndThen`, `twoOutagesWithOneSuccessBetweenThemLoseNothing`, `aNoticeOfLossesWaitsForAReceiverThatIsDown`.
+**Tests.** `DeliveryBacklogTest.aBusyReceiverLosesNothingThoughItTakesOneNowAndThen`, `twoOutagesWithOneSuccessBetweenThemLoseNothing`, `aNoticeOfLossesWaitsForAReceiverThatIsDown`.
 
 **Cost.** Such a verdict holds the saved cursor until it expires, so a failover repeats what came since, and `status` goes on warning.

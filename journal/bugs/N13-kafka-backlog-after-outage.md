@@ -12,6 +12,6 @@ State: fixed
 
 A relay that is turned away must then not hold the lane's common frontier, or the lane would never admit the rest of its backlog.
 
-**Tests.** `ProgressTest`.
+**Tests.** `PartitionProgressTest`.
 
 **Cost.** A backlog from an unwatched time is judged only once all of it is read.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** They count only while the cluster answers the host's batches.
 
-**Test.** `NewcomersTest`. **Cost.** None.
+**Test.** `NewEmittersTest`. **Cost.** None.

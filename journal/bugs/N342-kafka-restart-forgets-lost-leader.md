@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The bookmark that the cluster keeps with a partition's position also has the last leader that was seen, and whether that wait is on (`Bookmark`). A command that finds it on starts it again. So does one that finds another leader, since nobody saw whether the old one handed over.
 
-**Tests.** `ProgressTest.aNewRelayGoesOnWaitingForALostLeadersProducers` and the two after it, and the tester's script.
+**Tests.** `PartitionProgressTest.aNewRelayGoesOnWaitingForALostLeadersProducers` and the two after it, and the tester's script.
 
 **Cost.** Alerts are 35 s late for five and a half minutes after such a start, even if the leader changed in good order while no command was reading. The bookmark's upper 32 bits were unused.

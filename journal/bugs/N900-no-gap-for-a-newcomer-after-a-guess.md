@@ -24,4 +24,4 @@ and not for those between the guess and the first contact.
 **Fix.** `History.timeByGuessNs` covers all of a newcomer's events up to its first contact. The gap must still be of that source and within 1 s of that time.
 With that one change the seed passes at `0acafb6c`, with every other check.
 
-**Test.** `HistoryTest`, which has the run's times, and failed before.
+**Test.** `TenantHistoryTest`, which has the run's times, and failed before.

@@ -14,7 +14,7 @@ Then, that the busy machine had widened the bound. A model that checked the chan
 
 **Fix.** The check uses the same bound here as elsewhere. Within it, a failing step still needs a verdict of some kind.
 
-**Test.** `CheckerTest` has a suspect just inside the bound, which fails without the fix, a failure there with no verdict, and a suspect just outside it.
+**Test.** `HistoryCheckerTest` has a suspect just inside the bound, which fails without the fix, a failure there with no verdict, and a suspect just outside it.
 
 **Cost.** The check demands no violation within that allowance, which was about 75 ms here, and is at most 1 s.
 

@@ -11,9 +11,9 @@ State: fixed
 | Every clock had gone back, or every witness was rough, and nothing said so | The first lane logs a `clock` gap | `WrongClocksTest.anOutageWhoseLengthNoClockCanTellIsAGap` |
 | Wall clocks were set while every machine restarted and no emitter ran on | That is the same gap, since nothing measured the outage. It now holds only the event types of rules with timers or `time` | `ClockHolesTest.wallClocksAreSetWhileEveryMachineRestartsAndNoEmitterRuns` |
 | The first fix of rates took one stop of the leader's clock for a rate of 26%, and time gained 255 ms. The simulator's check of true time found it | Each round trip must fit the rate by itself, and short ones, which fit any, do not count | `ClockRatesTest`, seed 62000312 |
-| Time leaned for years towards wall clocks that were hours off | It leans only within a minute of them | `LeanTest` |
-| The lean made every timer short or long by 100 parts in a million | It waits for a skew of over 100 ms that has lasted a minute. Nodes then add 6 ms to their bounds, and it starts 70 s later, when every timer of up to a minute has begun with such a bound (`Lean`) | `ClockHolesTest.wallClocksThatAreALittleAheadShortenNoTimer`, its twin for clocks that are behind, and `LeanTest` |
-| A timer of over a minute was still wrong by one part in 10,000 | The lean moves by 6 ms in the longest duration that any rule measures, and waits that long before it starts. Above an hour there is none (`Durations`, `Lean`) | `ClockHolesTest.norDoTheyShortenATimerOfTenMinutes`, `LeanTest`, `DurationsTest` |
+| Time leaned for years towards wall clocks that were hours off | It leans only within a minute of them | `SkewCorrectionTest` |
+| The lean made every timer short or long by 100 parts in a million | It waits for a skew of over 100 ms that has lasted a minute. Nodes then add 6 ms to their bounds, and it starts 70 s later, when every timer of up to a minute has begun with such a bound (`Lean`) | `ClockHolesTest.wallClocksThatAreALittleAheadShortenNoTimer`, its twin for clocks that are behind, and `SkewCorrectionTest` |
+| A timer of over a minute was still wrong by one part in 10,000 | The lean moves by 6 ms in the longest duration that any rule measures, and waits that long before it starts. Above an hour there is none (`Durations`, `Lean`) | `ClockHolesTest.norDoTheyShortenATimerOfTenMinutes`, `SkewCorrectionTest`, `DurationsTest` |
 | A restart of every machine made no gap during an upgrade | An earlier release's file `clock` counts too. That of 0.1.0 names no boot, and is taken to be of an earlier one if it seems older than the uptime | `ClockHolesTest.andTheNodesAreUpgradedMeanwhile`, `evenFromTheFirstRelease` |
 | The documented reset of cluster time made open deadlines fall due early | An election in which no node remembers a time is a `clock` gap, if rules were ever applied | `ClockHolesTest.anOperatorPutsClusterTimeRightWhileATimerRuns` |
 

@@ -13,4 +13,4 @@ State: fixed
 **Cost.** That alert also counts verdicts that were notified before the failover.
 
 In the same change, for V11: a withdrawal waits for its violation to be spelt out, and every withdrawn alert is resolved, not only the first hundred of a rule
-(`BacklogTest.aWithdrawalNeverOvertakesItsViolation`, `AlertmanagerTest.aViolationEndsEvenIfItsWithdrawalIsOnlyCounted`).
+(`DeliveryBacklogTest.aWithdrawalNeverOvertakesItsViolation`, `AlertmanagerTest.aViolationEndsEvenIfItsWithdrawalIsOnlyCounted`).

@@ -16,7 +16,7 @@ State: partly fixed
 | The log could lose only its start | The quiet rules' verdicts are [copied forward](../sharing-the-verdict-log.md) |
 | A destination's backlog spelt out whichever verdicts came first | A rule that wants room takes it from the longest pile |
 
-**Tests.** `RunawayRuleTest`, in which another rule's violation comes both meanwhile and afterwards. `EarlyStopsTest`, the two cases of `VerdictLogTest` in which a storm makes room, and `BacklogTest.stormsThatFillTheRoom...`.
+**Tests.** `RunawayRuleTest`, in which another rule's violation comes both meanwhile and afterwards. `EarlyStopsTest`, the two cases of `VerdictLogTest` in which a storm makes room, and `DeliveryBacklogTest.stormsThatFillTheRoom...`.
 On three real nodes the other rule had no refusal and all ten alerts, and the removal took 2 s.
 
 The first fix has no test of its own. Without it alone, both of the other team's posts were refused on real nodes, but `RunawayRuleTest` passed, with 30 to 2,000 keys. Simulated work takes no time, so

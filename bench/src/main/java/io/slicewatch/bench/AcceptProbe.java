@@ -9,12 +9,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class AcceptProbe {
   private static final int SOURCES = 32;
 
-  private final List<Source> sources;
+  private final List<LoadSource> sources;
   private final List<CompletableFuture<?>> flushes = new ArrayList<>();
   private final AtomicLong recentNs = new AtomicLong();
 
   /** The first sources of a fleet are its busy ones, which always have something to flush. */
-  AcceptProbe(List<Source> all) {
+  AcceptProbe(List<LoadSource> all) {
     sources = List.copyOf(all.subList(0, Math.min(SOURCES, all.size())));
     sources.forEach(_ -> flushes.add(CompletableFuture.completedFuture(true)));
   }

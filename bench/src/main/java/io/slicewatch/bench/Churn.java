@@ -32,7 +32,7 @@ final class Churn {
   private static final int MOST_SOURCES_OF_A_HOST = 8;
 
   private final Workload workload;
-  private final Script script;
+  private final PlayerScript script;
   private final List<EmitterSource> unharmed;
   private final Target target;
   private final Expectations expectations;
@@ -42,7 +42,7 @@ final class Churn {
 
   Churn(
       Workload workload,
-      Script script,
+      PlayerScript script,
       Fleet fleet,
       Target target,
       Expectations expectations,

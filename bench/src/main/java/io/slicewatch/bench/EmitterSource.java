@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A source that is a real emitter, or several of one name in turn. */
-final class EmitterSource implements Source {
+final class EmitterSource implements LoadSource {
   private final String name;
   private final Supplier<Incarnation> starter;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
@@ -30,7 +30,7 @@ final class EmitterSource implements Source {
   }
 
   /** For the profiles that need more of a source than any system's client can do. */
-  static EmitterSource of(Source source) {
+  static EmitterSource of(LoadSource source) {
     if (source instanceof EmitterSource real) {
       return real;
     }
@@ -73,7 +73,7 @@ final class EmitterSource implements Source {
   }
 
   @Override
-  public Source event(EventType type) {
+  public LoadSource event(EventType type) {
     if (!current.equals(newest)) {
       var _ = replaceBy(newest).close();
     }
@@ -82,7 +82,7 @@ final class EmitterSource implements Source {
   }
 
   @Override
-  public Source set(String field, CharSequence value) {
+  public LoadSource set(String field, CharSequence value) {
     Objects.requireNonNull(event).set(field, value);
     if (keys != null) {
       keys.add(current.kept, field + "=" + value);
@@ -91,13 +91,13 @@ final class EmitterSource implements Source {
   }
 
   @Override
-  public Source set(String field, long value) {
+  public LoadSource set(String field, long value) {
     Objects.requireNonNull(event).set(field, value);
     return this;
   }
 
   @Override
-  public Source set(String field, boolean value) {
+  public LoadSource set(String field, boolean value) {
     Objects.requireNonNull(event).set(field, value);
     return this;
   }

@@ -29,14 +29,14 @@ final class Expectations {
 
   /** A violation that has not arrived yet. */
   static final class Expected {
-    private final Moment time;
+    private final EffectiveTime time;
     private final Alert kind;
     private final long plannedNs;
     private final long storyFromNs;
     private volatile boolean excused;
     private volatile boolean mayBeSuspect;
 
-    private Expected(Moment time, Alert kind, long storyFromNs, long plannedNs) {
+    private Expected(EffectiveTime time, Alert kind, long storyFromNs, long plannedNs) {
       this.time = time;
       this.kind = kind;
       this.plannedNs = plannedNs;
@@ -66,7 +66,7 @@ final class Expectations {
   private final Map<String, Long> massLossFromNs = new HashMap<>();
   private final Map<Integer, Long> longestMsBySecond = new HashMap<>();
   private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
-  private final Histogram recent = Tally.newHistogram();
+  private final Histogram recent = PartTally.newHistogram();
   private final List<String> oddities = new ArrayList<>();
   private long alerts;
   private long inconclusive;
@@ -95,7 +95,7 @@ final class Expectations {
    * Expects a violation, given when in the run its story and its event or deadline were planned.
    */
   synchronized Expected expect(
-      Identity identity, Moment time, Alert kind, long storyFromNs, long plannedNs) {
+      Identity identity, EffectiveTime time, Alert kind, long storyFromNs, long plannedNs) {
     Expected expected = new Expected(time, kind, storyFromNs, plannedNs);
     latestNs = Math.max(latestNs, time.latestNs());
     Arrival arrival = unexpected.remove(identity);
@@ -174,21 +174,21 @@ final class Expectations {
   /**
    * Counts an absent alert as missing if the cluster has judged up to its time, or else as late.
    */
-  synchronized void addTo(Tally tally, long judgedNs) {
+  synchronized void addTo(PartTally tally, long judgedNs) {
     long lost = lost(judgedNs).count();
-    tally.add(Tally.Count.ALERTS, alerts);
-    tally.add(Tally.Count.FALSE_ALERTS, unexpected.size() + misstated);
-    tally.add(Tally.Count.MISSING_ALERTS, lost);
-    tally.add(Tally.Count.UNJUDGED_ALERTS, outstanding() - lost);
-    tally.add(Tally.Count.SUSPECTS, suspects);
-    longestMsBySecond.forEach((second, ms) -> tally.add(Timeline.Series.ALERT_MS, second, ms));
-    tally.add(Tally.Count.HELD_BACK_ALERTS, awaited.size() - outstanding());
-    tally.add(Tally.Count.INCONCLUSIVE, inconclusive);
-    tally.add(Tally.Count.UNEXPLAINED, inconclusive - doubts.size() + unexplained().count());
-    tally.add(Tally.Count.LOST_WITH_HOSTS, losses.events());
-    tally.add(Tally.Count.FRESH_ALERTS, freshAlerts);
+    tally.add(PartTally.Count.ALERTS, alerts);
+    tally.add(PartTally.Count.FALSE_ALERTS, unexpected.size() + misstated);
+    tally.add(PartTally.Count.MISSING_ALERTS, lost);
+    tally.add(PartTally.Count.UNJUDGED_ALERTS, outstanding() - lost);
+    tally.add(PartTally.Count.SUSPECTS, suspects);
+    longestMsBySecond.forEach((second, ms) -> tally.add(RunTimeline.Series.ALERT_MS, second, ms));
+    tally.add(PartTally.Count.HELD_BACK_ALERTS, awaited.size() - outstanding());
+    tally.add(PartTally.Count.INCONCLUSIVE, inconclusive);
+    tally.add(PartTally.Count.UNEXPLAINED, inconclusive - doubts.size() + unexplained().count());
+    tally.add(PartTally.Count.LOST_WITH_HOSTS, losses.events());
+    tally.add(PartTally.Count.FRESH_ALERTS, freshAlerts);
     tally.add(
-        Tally.Count.FRESH_SUSPECTS,
+        PartTally.Count.FRESH_SUSPECTS,
         awaited.entrySet().stream()
             .filter(each -> isFresh(each.getKey(), each.getValue()))
             .count());
@@ -277,7 +277,7 @@ final class Expectations {
   }
 
   private void record(Alert kind, long latencyUs) {
-    latencies.computeIfAbsent(kind, _ -> Tally.newHistogram()).recordValue(latencyUs);
+    latencies.computeIfAbsent(kind, _ -> PartTally.newHistogram()).recordValue(latencyUs);
   }
 
   private void note(String oddity) {

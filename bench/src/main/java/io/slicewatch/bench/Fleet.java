@@ -22,11 +22,11 @@ final class Fleet {
   /** Dates the events, in the untagged profile. */
   final @Nullable ProducerClock clock;
 
-  private final List<Source> all = new ArrayList<>();
+  private final List<LoadSource> all = new ArrayList<>();
 
   /** Starts to connect a source that emits these types. */
   interface Starter {
-    Source source(String name, List<EventType> types);
+    LoadSource source(String name, List<EventType> types);
   }
 
   Fleet(Workload workload, List<Team> teams, int player, Starter starter) {
@@ -66,15 +66,15 @@ final class Fleet {
     clock = workload.has(Profile.UNTAGGED) ? new ProducerClock(all) : null;
   }
 
-  List<Source> sources() {
+  List<LoadSource> sources() {
     return all;
   }
 
   private record Role(Function<Team, List<EventType>> types, List<EventType> more) {}
 
-  private Source[] start(
+  private LoadSource[] start(
       int count, String service, int player, List<Role> roles, List<Team> teams, Starter starter) {
-    Source[] started = new Source[count];
+    LoadSource[] started = new LoadSource[count];
     int classes = Math.min(count, teams.size());
     for (int i = 0; i < count; i++) {
       List<EventType> types = new ArrayList<>();
@@ -95,13 +95,13 @@ final class Fleet {
 
   /** The sources of one kind of service: first the busy ones, and last the quiet ones. */
   static final class Pool {
-    private final Source[] sources;
+    private final LoadSource[] sources;
     private final int classes;
     private final int busy;
     private final int quiet;
     private final double quietShare;
 
-    private Pool(Source[] sources, int teams, double eventsPerSecond) {
+    private Pool(LoadSource[] sources, int teams, double eventsPerSecond) {
       this.sources = sources;
       this.classes = Math.min(sources.length, teams);
       this.busy = Math.max(1, Math.round(sources.length / 400f));
@@ -111,7 +111,7 @@ final class Fleet {
     }
 
     /** A source that declares this team's types. */
-    Source draw(RandomGenerator random, int team) {
+    LoadSource draw(RandomGenerator random, int team) {
       double draw = random.nextDouble();
       int ordinary = sources.length - busy - quiet;
       int index;

@@ -3,7 +3,7 @@ package io.slicewatch.bench;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
@@ -27,7 +27,7 @@ public final class Launcher {
   private static final long CLOSE_WAIT_MS = 5000;
 
   private final Workload workload;
-  private final Destination destination;
+  private final ClusterEndpoint destination;
   private final Supplier<Platform> platforms;
 
   /** The process's usual sender, which adopts dead processes' spools as a host's agent does. */
@@ -36,7 +36,7 @@ public final class Launcher {
   private final Semaphore turns = new Semaphore(MOST_STARTING);
   private final Queue<Incarnation> started = new ConcurrentLinkedQueue<>();
 
-  public Launcher(Workload workload, Destination destination) {
+  public Launcher(Workload workload, ClusterEndpoint destination) {
     this.workload = workload;
     this.destination = destination;
     this.platforms = HostSenders.separatePlatforms(destination);
@@ -45,7 +45,7 @@ public final class Launcher {
   }
 
   /** Starts to connect a source, once few enough others are still connecting. */
-  public Source source(String name, List<EventType> types) {
+  public LoadSource source(String name, List<EventType> types) {
     turns.acquireUninterruptibly();
     EmitterSource source = new EmitterSource(name, () -> start(name, types));
     var _ =

@@ -3,8 +3,8 @@ package io.slicewatch.bench;
 import static io.slicewatch.bench.Workload.MILLISECOND_NS;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
-import io.slicewatch.bench.Tally.Count;
-import io.slicewatch.bench.Timeline.Series;
+import io.slicewatch.bench.PartTally.Count;
+import io.slicewatch.bench.RunTimeline.Series;
 import io.slicewatch.emitter.EmitterStats;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,10 +45,10 @@ public final class Part {
   private final List<Team> teams;
   private final Set<String> rules;
   private final List<Fleet> fleets = new ArrayList<>();
-  private final List<Source> sources = new ArrayList<>();
+  private final List<LoadSource> sources = new ArrayList<>();
   private final Expectations expectations;
   private final @Nullable Stragglers stragglers;
-  private final Tally tally = new Tally();
+  private final PartTally tally = new PartTally();
   private long startNanos;
   private long clusterStartNs;
 
@@ -73,7 +73,7 @@ public final class Part {
       sources.addAll(fleets.getLast().sources());
       keepPromising(fleets.getLast().clock);
     }
-    if (!awaitAll(sources.stream().map(Source::connected).toList())) {
+    if (!awaitAll(sources.stream().map(LoadSource::connected).toList())) {
       throw new CannotStart("not every source could connect: " + problem());
     }
   }
@@ -87,7 +87,7 @@ public final class Part {
   }
 
   /** Plays from a moment that all parts agree on, and checks the verdicts. */
-  public Tally play(Instant start) {
+  public PartTally play(Instant start) {
     Duration untilStart = Duration.between(Instant.now(), start);
     startNanos = System.nanoTime() + untilStart.toNanos();
     clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
@@ -95,8 +95,8 @@ public final class Part {
     List<Player> players = new ArrayList<>();
     List<CompletableFuture<Void>> playing = new ArrayList<>();
     long judgedNs;
-    try (Subscriber subscriber =
-        new Subscriber(target, expectations, rules, index, workload.parts())) {
+    try (VerdictSubscriber subscriber =
+        new VerdictSubscriber(target, expectations, rules, index, workload.parts())) {
       subscriber.start(startNanos, clusterStartNs, log);
       for (int i = 0; i < fleets.size(); i++) {
         Ids ids = new Ids(start.toEpochMilli() + workload.seed(), index, workload.parts());
@@ -168,7 +168,7 @@ public final class Part {
 
   /** Measures this process, its events and its clock's bound. */
   private void meter(List<Player> players) {
-    Histogram clockErrorsUs = Tally.newHistogram();
+    Histogram clockErrorsUs = PartTally.newHistogram();
     long cpuMs = 0;
     long warmupEvents = 0;
     long emitted = 0;
@@ -221,10 +221,10 @@ public final class Part {
   }
 
   private void closeSources() {
-    if (!awaitAll(sources.stream().map(Source::closeAsync).toList())) {
+    if (!awaitAll(sources.stream().map(LoadSource::closeAsync).toList())) {
       log.accept("not every source could close: " + problem());
     }
-    for (Source source : sources) {
+    for (LoadSource source : sources) {
       EmitterStats stats = source.stats();
       tally.add(Count.ACCEPTED, stats.accepted());
       tally.add(Count.REFUSED, stats.dropped() + stats.refused());
@@ -232,7 +232,7 @@ public final class Part {
   }
 
   /** Waits until the cluster has judged the whole run, and returns how far it has judged. */
-  private long awaitVerdicts(List<Player> players, Subscriber subscriber) {
+  private long awaitVerdicts(List<Player> players, VerdictSubscriber subscriber) {
     boolean longRun = workload.warmupSeconds() + workload.seconds() >= LONG_RUN_SECONDS;
     long lastEventNs = players.stream().mapToLong(Player::latestNs).max().orElse(0);
     long lastNs = Math.max(expectations.latestNs(), lastEventNs + (longRun ? 30 * SECOND_NS : 0));
@@ -265,7 +265,7 @@ public final class Part {
   }
 
   /** Waits until the subscriber has every verdict that is stored, and tells whether it has. */
-  private boolean readToEnd(Subscriber subscriber) {
+  private boolean readToEnd(VerdictSubscriber subscriber) {
     // A false verdict may still be on its way to the log.
     sleepUntil(nowNs() + 3 * SECOND_NS / 2);
     long end = Long.MAX_VALUE;

@@ -71,10 +71,10 @@ final class Payments {
   }
 
   /** Plays one event, and tells when it was by the clock of its own source. */
-  Moment timed(LongSupplier event) {
+  EffectiveTime timed(LongSupplier event) {
     timesNext = true;
     long tag = event.getAsLong();
-    return new Moment(earliestNs, tag);
+    return new EffectiveTime(earliestNs, tag);
   }
 
   /** Whether a step at this time could race with one at the other. */
@@ -96,14 +96,14 @@ final class Payments {
   }
 
   long hold(int team, long account, long hold, long amount, long afterNs) {
-    Source source = fleet.holding.draw(random, team);
-    Source event = source.event(teams.get(team).hold()).set("account", ids.account(account));
+    LoadSource source = fleet.holding.draw(random, team);
+    LoadSource event = source.event(teams.get(team).hold()).set("account", ids.account(account));
     count(account, amount);
     return emit(event.set("hold", ids.uuid(hold)).set("amount", amount), afterNs);
   }
 
   long capture(int team, long account, long hold, long amount, long afterNs) {
-    Source source = fleet.settling.draw(random, team);
+    LoadSource source = fleet.settling.draw(random, team);
     count(account, -amount);
     return emit(
         settling(source.event(teams.get(team).capture()), account, hold).set("amount", amount),
@@ -111,24 +111,24 @@ final class Payments {
   }
 
   long release(int team, long account, long hold, long afterNs) {
-    Source source = fleet.settling.draw(random, team);
+    LoadSource source = fleet.settling.draw(random, team);
     return emit(settling(source.event(teams.get(team).release()), account, hold), afterNs);
   }
 
   long close(int team, long account, long afterNs) {
-    Source source = fleet.closing.draw(random, team);
+    LoadSource source = fleet.closing.draw(random, team);
     return emit(
         source.event(teams.get(team).close()).set("account", ids.account(account)), afterNs);
   }
 
   long reopen(int team, long account, long afterNs) {
-    Source source = fleet.closing.draw(random, team);
+    LoadSource source = fleet.closing.draw(random, team);
     return emit(
         source.event(teams.get(team).reopen()).set("account", ids.account(account)), afterNs);
   }
 
   void lease(long lease, long dueNs, boolean planted) {
-    Source source = fleet.holding.draw(random, 0);
+    LoadSource source = fleet.holding.draw(random, 0);
     emit(
         source
             .event(Team.LEASE)
@@ -141,13 +141,13 @@ final class Payments {
   /** Tells the rules what this player has added to each hot account's total. */
   void audit(int players) {
     for (int hot = 1; hot <= hotTotals.length; hot++) {
-      Source source = fleet.closing.draw(random, 0);
-      Source event = source.event(Team.AUDIT).set("account", ids.account(-hot));
+      LoadSource source = fleet.closing.draw(random, 0);
+      LoadSource event = source.event(Team.AUDIT).set("account", ids.account(-hot));
       emit(event.set("amount", hotTotals[hot - 1]).set("players", players), latestNs);
     }
   }
 
-  private Source settling(Source event, long account, long hold) {
+  private LoadSource settling(LoadSource event, long account, long hold) {
     return (settlesByAccount ? event.set("account", ids.account(account)) : event)
         .set("hold", ids.uuid(hold));
   }
@@ -158,7 +158,7 @@ final class Payments {
     }
   }
 
-  private long emit(Source event, long afterNs) {
+  private long emit(LoadSource event, long afterNs) {
     emitted++;
     ProducerClock clock = fleet.clock;
     if (timesNext) {

@@ -21,7 +21,7 @@ final class Planter {
   private static final long LATEST_DEADLINE_OF_SHORT_RUN_NS = 31 * SECOND_NS;
 
   private final Workload workload;
-  private final Script script;
+  private final PlayerScript script;
   private final Payments payments;
   private final Accounts accounts;
   private final Expectations expectations;
@@ -32,7 +32,7 @@ final class Planter {
 
   Planter(
       Workload workload,
-      Script script,
+      PlayerScript script,
       Payments payments,
       Expectations expectations,
       RandomGenerator random) {
@@ -162,7 +162,7 @@ final class Planter {
       script.at(
           closeNs,
           now -> {
-            Moment deadline = story.close().plus(CLOSING_NS);
+            EffectiveTime deadline = story.close().plus(CLOSING_NS);
             story.expect(
                 Alert.DEADLINE,
                 "holds_end_with_account",

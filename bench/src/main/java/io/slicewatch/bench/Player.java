@@ -32,14 +32,14 @@ final class Player {
   private final Payments payments;
   private final RandomGenerator random;
   private final Accounts accounts;
-  private final Script script = new Script();
+  private final PlayerScript script = new PlayerScript();
   private final OpenHolds open = new OpenHolds();
 
   /** The tags of the open holds that will be settled that soon. Only text keeps a proof so long. */
   private final Map<Long, String> tagByHold = new HashMap<>();
 
   private final Planter planter;
-  private final Crowds crowds;
+  private final CrowdProfiles crowds;
   private final @Nullable Churn churn;
   private volatile long maxLagNs;
 
@@ -58,7 +58,7 @@ final class Player {
     this.payments = new Payments(workload, fleet, teams, ids, random, index);
     this.accounts = new Accounts(workload);
     this.planter = new Planter(workload, script, payments, expectations, random);
-    this.crowds = new Crowds(workload, script, payments, expectations);
+    this.crowds = new CrowdProfiles(workload, script, payments, expectations);
     this.churn =
         workload.has(Profile.CHURN)
             ? new Churn(workload, script, fleet, target, expectations, random, log)

@@ -16,12 +16,12 @@ final class ProducerClock {
   private final List<EmitterSource> sources;
   private long lastNs;
 
-  ProducerClock(List<Source> sources) {
+  ProducerClock(List<LoadSource> sources) {
     this.sources = sources.stream().map(EmitterSource::of).toList();
   }
 
   /** Emits an event at the time now, and tells whether it was kept. */
-  synchronized boolean emit(Source event) {
+  synchronized boolean emit(LoadSource event) {
     EmitterSource.of(event).at(tick());
     return event.emit(0);
   }

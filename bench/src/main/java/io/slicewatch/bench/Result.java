@@ -1,7 +1,7 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.bench.Tally.Count;
-import io.slicewatch.bench.Timeline.Series;
+import io.slicewatch.bench.PartTally.Count;
+import io.slicewatch.bench.RunTimeline.Series;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The figures of a whole run. */
-public record Result(Workload workload, Tally tally) {
+public record Result(Workload workload, PartTally tally) {
   private static final int WINDOW_SECONDS = 10;
   private static final long PROMPT_MS = 2000;
 
@@ -135,7 +135,7 @@ public record Result(Workload workload, Tally tally) {
           fresh == 0 ? 1 : rounded(ratio(fresh, fresh + tally.get(Count.FRESH_SUSPECTS))));
     }
     if (workload.has(Profile.FANOUT)) {
-      json.put("fanout_holds", Crowds.fanoutHolds(workload));
+      json.put("fanout_holds", CrowdProfiles.fanoutHolds(workload));
     }
     if (workload.has(Profile.OVERLOAD) && tally.timeline().has(Series.JUDGED_MS)) {
       putOverload(json, tally.timeline());
@@ -143,7 +143,7 @@ public record Result(Workload workload, Tally tally) {
     return json.toString();
   }
 
-  private void putOverload(ObjectNode json, Timeline line) {
+  private void putOverload(ObjectNode json, RunTimeline line) {
     int from = (int) (workload.overloadFromNs() / Workload.SECOND_NS);
     int until = from + workload.overload().seconds();
     int end = workload.warmupSeconds() + workload.seconds();
@@ -185,7 +185,7 @@ public record Result(Workload workload, Tally tally) {
   }
 
   private void putLatencies(ObjectNode json) {
-    Histogram all = Tally.newHistogram();
+    Histogram all = PartTally.newHistogram();
     Alert.byOrigin().stream().map(tally::latency).forEach(all::add);
     json.put("alert_p50_ms", millis(all, 50));
     json.put("alert_p99_ms", millis(all, 99));

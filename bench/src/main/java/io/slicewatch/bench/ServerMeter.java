@@ -1,7 +1,7 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.bench.Tally.Count;
-import io.slicewatch.bench.Timeline.Series;
+import io.slicewatch.bench.PartTally.Count;
+import io.slicewatch.bench.RunTimeline.Series;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ final class ServerMeter {
   private final Target target;
   private final Set<String> rules;
   private final long clusterStartNs;
-  private final Tally tally;
+  private final PartTally tally;
   private final Set<String> placements = new HashSet<>();
   private final Map<Integer, Double> lastSeconds = new HashMap<>();
   private final Map<Integer, Double> usedSeconds = new HashMap<>();
@@ -28,7 +28,7 @@ final class ServerMeter {
   private boolean counting;
   private int lastSecond;
 
-  ServerMeter(Target target, Set<String> rules, long clusterStartNs, Tally tally) {
+  ServerMeter(Target target, Set<String> rules, long clusterStartNs, PartTally tally) {
     this.rules = rules;
     this.clusterStartNs = clusterStartNs;
     this.tally = tally;
@@ -124,7 +124,7 @@ final class ServerMeter {
   }
 
   /** Disk rises and falls with checkpoints, so each half of the run is known by its peak. */
-  private static void addPeaks(List<Long> readings, Count early, Count late, Tally tally) {
+  private static void addPeaks(List<Long> readings, Count early, Count late, PartTally tally) {
     int middle = readings.size() / 2;
     tally.add(early, readings.stream().limit(middle).reduce(0L, Math::max));
     tally.add(late, readings.stream().skip(middle).reduce(0L, Math::max));

@@ -39,28 +39,28 @@ final class Story {
     this.fromNs = fromNs;
   }
 
-  Moment hold(long hold) {
+  EffectiveTime hold(long hold) {
     return hold(hold, Payments.amountOf(hold));
   }
 
-  Moment hold(long hold, long amount) {
+  EffectiveTime hold(long hold, long amount) {
     return played(() -> payments.hold(team, account, hold, amount, after()));
   }
 
-  Moment capture(long hold, long extra) {
+  EffectiveTime capture(long hold, long extra) {
     return played(
         () -> payments.capture(team, account, hold, Payments.amountOf(hold) + extra, after()));
   }
 
-  Moment release(long hold) {
+  EffectiveTime release(long hold) {
     return played(() -> payments.release(team, account, hold, after()));
   }
 
-  Moment close() {
+  EffectiveTime close() {
     return played(() -> payments.close(team, account, after()));
   }
 
-  Moment reopen() {
+  EffectiveTime reopen() {
     return played(() -> payments.reopen(team, account, after()));
   }
 
@@ -88,7 +88,7 @@ final class Story {
   }
 
   void expect(
-      Alert kind, String rule, String binding, String message, Moment time, long plannedNs) {
+      Alert kind, String rule, String binding, String message, EffectiveTime time, long plannedNs) {
     Alert counted = account < 0 ? Alert.HOT_KEY : kind;
     Expectations.Identity identity =
         new Expectations.Identity(rule + payments.suffixOf(team), binding, message);
@@ -108,9 +108,9 @@ final class Story {
   }
 
   /** Once an event of the story is dropped, its violations may be reported or not. */
-  private Moment played(LongSupplier emit) {
+  private EffectiveTime played(LongSupplier emit) {
     long droppedBefore = payments.dropped();
-    Moment moment = payments.timed(emit);
+    EffectiveTime moment = payments.timed(emit);
     lastStepTag = CausalTag.format(moment.latestNs());
     raced |= payments.couldRace(lastStepNs, moment.earliestNs());
     lastStepNs = moment.latestNs();

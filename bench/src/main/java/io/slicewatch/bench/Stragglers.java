@@ -4,7 +4,7 @@ import static io.slicewatch.bench.Workload.SECOND_NS;
 
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ final class Stragglers {
   private final Workload workload;
   private final int part;
   private final Target target;
-  private final Destination destination;
+  private final ClusterEndpoint destination;
   private final SplittableRandom random;
   private final List<EmitterSource> members = new ArrayList<>();
   private final Map<Stalls.Service, List<EmitterSource>> services =
@@ -49,7 +49,7 @@ final class Stragglers {
     this.random = new SplittableRandom(workload.seed() + part + 1);
   }
 
-  Source source(String name, List<EventType> types) {
+  LoadSource source(String name, List<EventType> types) {
     EmitterSource member = EmitterSource.of(target.source(name, types));
     members.add(member);
     services.computeIfAbsent(serviceOf(types), _ -> new ArrayList<>()).add(member);

@@ -1,7 +1,7 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
@@ -16,10 +16,10 @@ public interface Target {
   record Page(byte[] lines, long next) {}
 
   /** Starts to connect a source that emits these types. */
-  Source source(String name, List<EventType> types);
+  LoadSource source(String name, List<EventType> types);
 
   /** Where real emitters send, for a profile that starts processes. */
-  default Destination destination() {
+  default ClusterEndpoint destination() {
     throw new UnsupportedOperationException("this target takes no Slicewatch emitters");
   }
 

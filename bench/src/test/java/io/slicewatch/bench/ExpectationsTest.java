@@ -20,21 +20,21 @@ class ExpectationsTest {
   }
 
   private List<String> failures(long judgedNs) {
-    Tally part = new Tally();
-    part.add(Tally.Count.PARTS, 1);
+    PartTally part = new PartTally();
+    part.add(PartTally.Count.PARTS, 1);
     expectations.addTo(part, judgedNs);
     if (judgedNs < Long.MAX_VALUE) {
-      part.add(Tally.Count.GAVE_UP, 1);
-      part.add(Tally.Count.MAX_BEHIND_MS, 27_000);
+      part.add(PartTally.Count.GAVE_UP, 1);
+      part.add(PartTally.Count.MAX_BEHIND_MS, 27_000);
     }
-    Tally merged = new Tally();
+    PartTally merged = new PartTally();
     merged.addLine(part.toLine());
     return new Result(new Workload(1, 1, 1, 0, 0, Set.of(), 1), merged).failures();
   }
 
   @BeforeEach
   void plant() {
-    expectations.expect(PLANTED, new Moment(10, 20), Alert.EVENT, 0, 0);
+    expectations.expect(PLANTED, new EffectiveTime(10, 20), Alert.EVENT, 0, 0);
   }
 
   @Test

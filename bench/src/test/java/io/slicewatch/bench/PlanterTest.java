@@ -28,7 +28,7 @@ class PlanterTest {
     SplittableRandom random = new SplittableRandom(1);
     Fleet fleet = new Fleet(workload, teams, 0, (_, _) -> new Recording());
     Payments payments = new Payments(workload, fleet, teams, new Ids(1, 0, 1), random, 0);
-    Script script = new Script();
+    PlayerScript script = new PlayerScript();
     new Planter(workload, script, payments, new Expectations(0, Stalls.NONE, List.of()), random)
         .plantUntil(workload.endNs());
     for (long nowNs = 0; script.stepsLeft() > 0; nowNs += MILLISECOND_NS) {
@@ -52,30 +52,30 @@ class PlanterTest {
     assertThat(followers).isGreaterThan(1000);
   }
 
-  private final class Recording implements Source {
+  private final class Recording implements LoadSource {
     private String type = "";
     private Map<String, String> keys = Map.of();
 
     @Override
-    public Source event(EventType of) {
+    public LoadSource event(EventType of) {
       type = of.schema().name().replace(Workload.SUFFIX, "");
       keys = new HashMap<>();
       return this;
     }
 
     @Override
-    public Source set(String field, CharSequence value) {
+    public LoadSource set(String field, CharSequence value) {
       keys.put(field, value.toString());
       return this;
     }
 
     @Override
-    public Source set(String field, long value) {
+    public LoadSource set(String field, long value) {
       return this;
     }
 
     @Override
-    public Source set(String field, boolean value) {
+    public LoadSource set(String field, boolean value) {
       return this;
     }
 

@@ -53,9 +53,9 @@ class StallsTest {
         new Expectations.Identity("hold_settled_once", "hold=a", "late");
     // Settlements are cut off from 80 s to 100 s.
     long plannedNs = 80 * SECOND_NS - SECOND_NS * 4 / 10;
-    expectations.expect(planted, new Moment(1, 1), Alert.EVENT, 0, plannedNs);
+    expectations.expect(planted, new EffectiveTime(1, 1), Alert.EVENT, 0, plannedNs);
     expectations.violation("1", planted, 1, 100 * SECOND_NS);
-    Tally tally = new Tally();
+    PartTally tally = new PartTally();
     expectations.addTo(tally, Long.MAX_VALUE);
 
     long slowestUs =

@@ -7,7 +7,7 @@ import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.TeamNames;
-import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.RuleWarnings;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import java.io.IOException;
@@ -154,7 +154,7 @@ final class BacktestCommand implements Callable<Integer> {
             .collect(Collectors.joining());
     files.add(new RuleFile("the cluster's events", events));
     RuleSet rules = RuleFiles.compileTexts(files);
-    rules.rules().forEach(rule -> Warnings.ofFalseAlerts(rule).forEach(System.err::println));
+    rules.rules().forEach(rule -> RuleWarnings.ofFalseAlerts(rule).forEach(System.err::println));
     return rules;
   }
 

@@ -3,7 +3,7 @@ package io.slicewatch.cli;
 import io.slicewatch.bench.Part;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
-import io.slicewatch.bench.Tally;
+import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -179,7 +179,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Tally playAll(Workload workload) throws IOException {
+  private PartTally playAll(Workload workload) throws IOException {
     if (cluster != null) {
       return playAll(workload, ClusterOption.parse(cluster));
     }
@@ -188,7 +188,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Tally playAll(Workload workload, List<String> endpoints) throws IOException {
+  private PartTally playAll(Workload workload, List<String> endpoints) throws IOException {
     Supplier<Instant> start = () -> startAt == null ? Instant.now().plus(START_DELAY) : startAt;
     // An emitter would take another cluster's credentials from this process's environment.
     boolean foreignCredentials = cluster == null && credentials != null;
@@ -226,15 +226,15 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static Tally play(Part playing, Instant start) {
+  private static PartTally play(Part playing, Instant start) {
     if (start.isBefore(Instant.now())) {
       throw CommandFailure.unfinished("the start had passed before all sources were connected");
     }
     return playing.play(start);
   }
 
-  private Tally merged() throws IOException {
-    Tally tally = new Tally();
+  private PartTally merged() throws IOException {
+    PartTally tally = new PartTally();
     for (Path file : merge) {
       try {
         Files.readAllLines(file).stream()

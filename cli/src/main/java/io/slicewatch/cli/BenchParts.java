@@ -1,6 +1,6 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.bench.Tally;
+import io.slicewatch.bench.PartTally;
 import io.slicewatch.emitter.Credentials;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -32,7 +32,7 @@ final class BenchParts implements AutoCloseable {
     }
   }
 
-  Tally play(Supplier<Instant> start) throws IOException {
+  PartTally play(Supplier<Instant> start) throws IOException {
     for (Process child : children) {
       readLine(child);
     }
@@ -42,7 +42,7 @@ final class BenchParts implements AutoCloseable {
       input.write(moment + "\n");
       input.flush();
     }
-    Tally tally = new Tally();
+    PartTally tally = new PartTally();
     for (Process child : children) {
       tally.addLine(readLine(child));
     }

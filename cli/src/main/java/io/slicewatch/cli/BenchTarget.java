@@ -1,11 +1,11 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.bench.Launcher;
-import io.slicewatch.bench.Source;
+import io.slicewatch.bench.LoadSource;
 import io.slicewatch.bench.Target;
 import io.slicewatch.bench.Workload;
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,25 +17,25 @@ import tools.jackson.databind.JsonNode;
 final class BenchTarget implements Target {
   private static final int WAIT_MS = 500;
 
-  private final Destination destination;
+  private final ClusterEndpoint destination;
   private final Launcher launcher;
   private final ClusterClient control;
   private final VerdictPages following;
 
   BenchTarget(Workload workload, List<String> endpoints, @Nullable Path credentials) {
-    this.destination = Destination.of(String.join(",", endpoints), credentials, null);
+    this.destination = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, destination);
     this.control = new ClusterClient(endpoints, credentials);
     this.following = new VerdictPages(new ClusterClient(endpoints, credentials), Map.of(), false);
   }
 
   @Override
-  public Source source(String name, List<EventType> types) {
+  public LoadSource source(String name, List<EventType> types) {
     return launcher.source(name, types);
   }
 
   @Override
-  public Destination destination() {
+  public ClusterEndpoint destination() {
     return destination;
   }
 

@@ -8,7 +8,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Ignored;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceInput;
 import io.slicewatch.traces.TraceSummary;
@@ -137,7 +137,7 @@ final class CheckCommand implements Callable<Integer> {
     try {
       return text == null
           ? OptionalLong.empty()
-          : OptionalLong.of(new Times(reading.options()).parse(text));
+          : OptionalLong.of(new TimeParser(reading.options()).parse(text));
     } catch (DateTimeException e) {
       throw CommandFailure.badInput(option + " is '" + text + "', " + e.getMessage());
     }

@@ -3,7 +3,7 @@ package io.slicewatch.cli;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ final class CredentialsCommand {
     made.add(
         writeSecret(folder.resolve(NODE_FILE), key.nodeFile()), "for every node, and nobody else");
     for (Role role : Role.ofNewCluster()) {
-      Token token = ClusterKey.newToken(role);
+      AccessToken token = ClusterKey.newToken(role);
       made.add(writeSecret(folder.resolve(fileOf(role)), key.clientFile(token)), describe(token));
     }
     made.add(
@@ -106,7 +106,7 @@ final class CredentialsCommand {
       throws IOException {
     refuseToReplace(file);
     ClusterKey key;
-    Token token;
+    AccessToken token;
     try {
       token =
           ClusterKey.newToken(
@@ -128,9 +128,9 @@ final class CredentialsCommand {
       throws IOException {
     String id = token;
     if (!token.matches("[0-9a-f]{16}")) {
-      Token claimed =
+      AccessToken claimed =
           Files.isRegularFile(Path.of(token))
-              ? Token.claimedBy(ClusterClient.readCredentials(Path.of(token)).token())
+              ? AccessToken.claimedBy(ClusterClient.readCredentials(Path.of(token)).token())
               : null;
       if (claimed == null) {
         throw CommandFailure.badInput(
@@ -141,7 +141,7 @@ final class CredentialsCommand {
     cluster.client().order("/v1/tokens/revoke", Map.of("id", id));
   }
 
-  private static String describe(Token token) {
+  private static String describe(AccessToken token) {
     return token.role().word() + " token " + token.id();
   }
 

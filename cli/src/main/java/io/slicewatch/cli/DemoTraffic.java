@@ -3,7 +3,7 @@ package io.slicewatch.cli;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ final class DemoTraffic implements AutoCloseable {
   DemoTraffic(String cluster, Path spools, Consumer<String> narrator) {
     this.narrator = narrator;
     // A builder would take another cluster's credentials from the environment.
-    Sender sender = HostSenders.of(new Destination(ClusterOption.parse(cluster), null, spools));
+    Sender sender = HostSenders.of(new ClusterEndpoint(ClusterOption.parse(cluster), null, spools));
     auth = Emitter.builder("auth").declare(HOLD).start(sender);
     payments = Emitter.builder("payments").declare(CAPTURE, RELEASE).start(sender);
     accounts = Emitter.builder("accounts").declare(CLOSE, REOPEN).start(sender);

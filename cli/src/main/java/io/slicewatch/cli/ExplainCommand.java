@@ -1,14 +1,14 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.engine.paths.Families;
-import io.slicewatch.engine.paths.Obstacles;
+import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rows.Footprint;
 import io.slicewatch.rules.Diagram;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.Spelling;
-import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.RuleWarnings;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -86,7 +86,7 @@ final class ExplainCommand implements Callable<Integer> {
             out.append("- It sees %s %s.\n".formatted(lookup.event(), RuleText.lookup(lookup))));
     sieve(version, families).forEach(line -> out.append("- ").append(line).append(".\n"));
     out.append("- Version ").append(version.version()).append(".\n");
-    Warnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));
+    RuleWarnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));
     return out.toString();
   }
 
@@ -103,7 +103,7 @@ final class ExplainCommand implements Callable<Integer> {
     lines.add(
         "The sieve can take its steps that do not fail"
             + (others == 0 ? "" : ", in one row with " + company));
-    Obstacles.ofSteps(family, families.member(version.index()))
+    SieveObstacles.ofSteps(family, families.member(version.index()))
         .forEach(step -> lines.add("The engine takes " + step));
     return lines;
   }

@@ -3,8 +3,8 @@ package io.slicewatch.cli;
 import io.slicewatch.feeds.kafka.KafkaProblem;
 import io.slicewatch.feeds.kafka.KafkaRelay;
 import io.slicewatch.feeds.kafka.KafkaSettings;
-import io.slicewatch.feeds.kafka.RecordFormat;
-import io.slicewatch.traces.Times;
+import io.slicewatch.feeds.kafka.TopicFormat;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import java.io.IOException;
 import java.net.URI;
@@ -190,7 +190,7 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--time-unit",
       paramLabel = "s|ms|us|ns",
       description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  Times.@Nullable Unit timeUnit;
+  TimeParser.@Nullable Unit timeUnit;
 
   @Option(
       names = "--zone",
@@ -269,7 +269,7 @@ final class KafkaCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(maxDelay, Duration.ZERO);
   }
 
-  private RecordFormat format() {
+  private TopicFormat format() {
     for (URI registry : registries) {
       if (!String.valueOf(registry.getScheme()).matches("https?")
           || registry.getHost() == null
@@ -282,17 +282,17 @@ final class KafkaCommand implements Callable<Integer> {
     boolean eventsUseMetadata =
         addsMetadata
             || Stream.of(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn)
-                .anyMatch(RecordFormat::isMetadata);
+                .anyMatch(TopicFormat::isMetadata);
     if (idWindow < 0) {
       throw CommandFailure.badInput("--id-window is a number of offsets, or 0 to keep repeats");
     } else if (eventsIn != null && (eventsUseMetadata || isDebezium)) {
       throw CommandFailure.badInput(
           "with --events-in, nothing outside that member is read, so it goes with neither --debezium nor a record's topic, key or headers");
     }
-    return new RecordFormat(
+    return new TopicFormat(
         registries,
         isDebezium,
-        eventsUseMetadata || RecordFormat.isMetadata(idColumn),
+        eventsUseMetadata || TopicFormat.isMetadata(idColumn),
         idColumn,
         idWindow);
   }

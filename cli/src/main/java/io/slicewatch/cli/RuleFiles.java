@@ -3,7 +3,7 @@ package io.slicewatch.cli;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.RuleWarnings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,7 +24,7 @@ final class RuleFiles {
       String names = paths.stream().map(Path::toString).collect(Collectors.joining(", "));
       throw CommandFailure.badInput("there are no rules in " + names);
     }
-    rules.rules().forEach(rule -> Warnings.ofFalseAlerts(rule).forEach(System.err::println));
+    rules.rules().forEach(rule -> RuleWarnings.ofFalseAlerts(rule).forEach(System.err::println));
     return rules;
   }
 

@@ -5,7 +5,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.Resources;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceSummary;
-import io.slicewatch.traces.send.Player;
+import io.slicewatch.traces.send.RecordingPlayer;
 import io.slicewatch.traces.send.Recording;
 import io.slicewatch.wire.EventSchema;
 import java.io.IOException;
@@ -67,17 +67,17 @@ final class SendCommand implements Callable<Integer> {
     if (cluster.credentials() != null) {
       var _ = ClusterClient.readCredentials(cluster.credentials());
     }
-    Player.Result result;
+    RecordingPlayer.Result result;
     try (Recording recording = load()) {
       checkSources(recording.summary());
       checkShift(recording.summary());
       result =
-          new Player(recording, System.err::println)
+          new RecordingPlayer(recording, System.err::println)
               .play(
                   source ->
                       Emitter.builder(source).cluster(endpoints).credentials(cluster.credentials()),
                   shiftNs == null ? OptionalLong.empty() : OptionalLong.of(shiftNs));
-    } catch (Player.NotAllowed e) {
+    } catch (RecordingPlayer.NotAllowed e) {
       throw CommandFailure.badInput(e.getMessage() + ". Sending needs an emit or admin token");
     }
     Terminal.println(

@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.traces.Resources;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TraceSummary;
@@ -84,7 +84,7 @@ final class TraceFileOptions {
       names = "--time-unit",
       paramLabel = "s|ms|us|ns",
       description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  Times.@Nullable Unit timeUnit;
+  TimeParser.@Nullable Unit timeUnit;
 
   // Takes times that name no zone. It is off because a guess would shift them by hours without a
   // word. Give it when you know the export's zone. See journal/switches.md.

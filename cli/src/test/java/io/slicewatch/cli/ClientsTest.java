@@ -187,7 +187,7 @@ class ClientsTest {
     int warehouse = orders + 3;
     Stream.of(
             shopInJava("Warehouse", warehouse),
-            shopInJava("Orders", orders, warehouse, payments),
+            shopInJava("OrderService", orders, warehouse, payments),
             run("python3", SHOP.resolve("payments.py"), payments, stock),
             run("node", SHOP.resolve("stock.js"), stock, warehouse))
         .forEach(service -> children.awaitOutput(service, "listening"));

@@ -87,7 +87,7 @@ final class NextRelease {
     edit(
         "shard/Checker",
         "StateHeader.VERSION",
-        "home.map().level() >= %d ? %d : StateHeader.VERSION".formatted(LEVEL, CHECKPOINT_FORMAT));
+        "site.map().level() >= %d ? %d : StateHeader.VERSION".formatted(LEVEL, CHECKPOINT_FORMAT));
     edit(
         "shard/StateReader",
         "if (read.version()",
@@ -101,7 +101,7 @@ final class NextRelease {
             .collect(Collectors.joining(", "))
             .replace("message()", "message() + \"" + VERDICT_SUFFIX + "\"");
     edit(
-        "shard/Home",
+        "shard/ShardSite",
         "publisher.publish(",
         """
         if (map.levelAt(verdict.timeNs()) >= %d) {

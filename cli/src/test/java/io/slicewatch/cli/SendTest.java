@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.Resources;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceInput;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.check.TraceCheck;
-import io.slicewatch.traces.send.Player;
+import io.slicewatch.traces.send.RecordingPlayer;
 import io.slicewatch.traces.send.Recording;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,8 +65,8 @@ class SendTest {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of("rules", RULES), false, false);
       String endpoints = String.join(",", cluster.endpoints());
-      Player.Result result =
-          new Player(recording, _ -> {})
+      RecordingPlayer.Result result =
+          new RecordingPlayer(recording, _ -> {})
               .play(source -> Emitter.builder(source).cluster(endpoints), OptionalLong.empty());
       assertThat(result.accepted()).isEqualTo(LINES + 1 - lost);
 
@@ -110,7 +110,7 @@ class SendTest {
   private static void add(String json, long shiftNs, List<String> verdicts) {
     JsonNode verdict = JsonMapper.shared().readTree(json);
     if (!verdict.path("binding").isEmpty()) {
-      long timeNs = new Times(TraceOptions.DEFAULT).parse(verdict.path("time").asString());
+      long timeNs = new TimeParser(TraceOptions.DEFAULT).parse(verdict.path("time").asString());
       verdicts.add(
           String.join(
               " ",

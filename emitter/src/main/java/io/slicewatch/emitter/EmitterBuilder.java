@@ -3,7 +3,7 @@ package io.slicewatch.emitter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.SourcePlan.AtExit;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.SpoolLayout;
@@ -221,7 +221,7 @@ public final class EmitterBuilder {
 
   /** Creates the emitter without waiting. Events before {@link Emitter#connected} may be late. */
   public Emitter start() {
-    Sender sender = HostSenders.of(Destination.of(cluster, credentials, spoolDirectory));
+    Sender sender = HostSenders.of(ClusterEndpoint.of(cluster, credentials, spoolDirectory));
     ExitHook.install();
     Emitter emitter = plan(sender, closeOnExit ? AtExit.HOOK : AtExit.APPLICATION).open();
     WarmUp.startOnce(sender);

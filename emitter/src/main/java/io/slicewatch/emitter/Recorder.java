@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.RefusedTimes;
-import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.sender.SourceSession;
 import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Records;
@@ -23,7 +23,7 @@ final class Recorder {
   private static final List<String> FUTURE =
       List.of("it dropped an event whose time or tag is over 1 s ahead of the cluster");
 
-  private final Session session;
+  private final SourceSession session;
   private final SourceClock clock;
   private final Ring ring;
   private final @Nullable RefusedTimes refusedTimes;
@@ -35,7 +35,7 @@ final class Recorder {
       (event, lost) -> EmitStatus.CLOSED;
 
   Recorder(
-      Session session,
+      SourceSession session,
       List<EventType> types,
       int maxEventBytes,
       boolean ownTimes,

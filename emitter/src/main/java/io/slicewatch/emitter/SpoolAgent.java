@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.host.Adopter;
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,13 +33,13 @@ public final class SpoolAgent implements AutoCloseable {
       @Nullable Path credentials,
       @Nullable Path spoolDirectory,
       Consumer<String> report) {
-    Destination destination = Destination.of(cluster, credentials, spoolDirectory);
+    ClusterEndpoint destination = ClusterEndpoint.of(cluster, credentials, spoolDirectory);
     return new SpoolAgent(HostSenders.adoptEvery(INTERVAL, destination, report));
   }
 
   /** Adopts for as long as a node runs, as often as an emitter does. Null means no TLS. */
   public static void startInNode(String endpoint, @Nullable Credentials credentials) {
-    HostSenders.adoptAs(credentials, Destination.of(endpoint, null, null));
+    HostSenders.adoptAs(credentials, ClusterEndpoint.of(endpoint, null, null));
   }
 
   /** Returns false once no process here, live or dead, has a spool that it may have to send. */

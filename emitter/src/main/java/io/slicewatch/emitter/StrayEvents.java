@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Platform;
-import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.sender.SourceSession;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +30,7 @@ final class StrayEvents {
   private static final long MOST_GIVING_WAY_NS = 2_000_000_000;
 
   private final Platform platform;
-  private final Session session;
+  private final SourceSession session;
   private final boolean ownTimes;
   private final Function<EventType, Emitter> opener;
   private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
@@ -41,7 +41,7 @@ final class StrayEvents {
   private boolean hasNewLateOnes;
 
   StrayEvents(
-      Platform platform, Session session, boolean ownTimes, Function<EventType, Emitter> opener) {
+      Platform platform, SourceSession session, boolean ownTimes, Function<EventType, Emitter> opener) {
     this.platform = platform;
     this.session = session;
     this.ownTimes = ownTimes;

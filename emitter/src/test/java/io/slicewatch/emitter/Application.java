@@ -3,7 +3,7 @@ package io.slicewatch.emitter;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import java.io.File;
@@ -105,7 +105,7 @@ final class Application {
           .start();
     }
     // The sending thread is never stopped, and no close ends while it is busy.
-    Sender sender = HostSenders.of(Destination.of(null, null, null));
+    Sender sender = HostSenders.of(ClusterEndpoint.of(null, null, null));
     Runnable throughTheClose =
         () -> {
           for (int n = 0; n < 100; n++) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
-import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
@@ -23,7 +23,7 @@ class OverflowTest {
           source,
           List.of("a:1"));
   private final Ring ring = new Ring(spool, () -> 1, () -> 1, () -> {});
-  private final RingReader reader = new RingReader(spool, false);
+  private final SpoolReader reader = new SpoolReader(spool, false);
 
   @Test
   void aBufferThatOverflowedTakesEventsOnlyOnceItIsMostlyFree() {

@@ -2,7 +2,7 @@ package io.slicewatch.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.wire.Request.Ending;
@@ -104,7 +104,7 @@ class ProcessTest {
   @Test
   void aStackThatOverflowsInsideEmitHoldsUpNoLaterEvent() throws Exception {
     // With all but the copying compiled, that is the deepest call, and it comes after the claim.
-    String exclude = "-XX:CompileCommand=exclude,io.slicewatch.emitter.spool.Words::copy";
+    String exclude = "-XX:CompileCommand=exclude,io.slicewatch.emitter.spool.AtomicWords::copy";
     assertThat(start("overflow", "-Xbatch", "-XX:TieredStopAtLevel=1", exclude).waitFor()).isZero();
     assertThat(node.lane.only().texts()).startsWith("before 1").endsWith("deep 1", "after 1");
   }
@@ -128,7 +128,7 @@ class ProcessTest {
 
   @Test
   void connectOutwaitsASlowStartOfItsOwnProcess() {
-    Sender sender = HostSenders.of(Destination.of(cluster, null, spools));
+    Sender sender = HostSenders.of(ClusterEndpoint.of(cluster, null, spools));
     sender
         .platform()
         .execute(() -> Emitter.await(new CompletableFuture<>(), Duration.ofSeconds(3)));

@@ -1,6 +1,6 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
@@ -99,7 +99,7 @@ public final class Caveats implements VerdictSink {
 
   private static boolean lingered(RuleVersion rule, Verdict violation) {
     Evidence step = violation.evidence().getLast();
-    String event = step instanceof Evidence.Event on ? on.event() : Handover.TIMER;
+    String event = step instanceof Evidence.Event on ? on.event() : HandoverSteps.TIMER;
     return violation.timeNs() < rule.untilNs()
         && rule.lingers(violation.timeNs(), step.from(), event);
   }

@@ -117,7 +117,7 @@ public interface Engine extends Instances, AutoCloseable {
   void resume(int rule);
 
   /** Reads the instance with exactly this binding, or its absence, and allocates nothing. */
-  void glimpse(int rule, Binding binding, Glimpse into);
+  void stepState(int rule, Binding binding, StepState into);
 
   /** Brings into the cache the rows that a few hundred events match. It changes none. */
   void warm(EventBlock block, BitSet rules);

@@ -66,7 +66,7 @@ public interface GapHooks {
    * An event at a level has left no trace in its own binding's row: there is none, or it took no
    * line that sets or enters a state. Any verdict has been raised, and the row is still as it was.
    *
-   * @param state the row's, or {@link Glimpse#ABSENT}
+   * @param state the row's, or {@link StepState#ABSENT}
    * @param ends whether the row is about to end
    */
   void untraced(Route route, EventBlock block, int event, int state, boolean ends);

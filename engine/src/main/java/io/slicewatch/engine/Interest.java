@@ -38,7 +38,7 @@ public record Interest(
     return trigger < events.length && events[trigger];
   }
 
-  /** The state is that of the binding's own instance, or {@link Glimpse#ABSENT}. */
+  /** The state is that of the binding's own instance, or {@link StepState#ABSENT}. */
   public boolean inUntraced(int trigger, int state) {
     return trigger < untraced.length && untraced[trigger][state + 1];
   }

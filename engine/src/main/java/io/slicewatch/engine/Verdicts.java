@@ -7,7 +7,7 @@ import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -154,7 +154,7 @@ public final class Verdicts {
 
   /** Describes an event with its fields, between states of these names. */
   public static Evidence.Event evidence(
-      EventType type, Sources sources, EventBlock block, int event, String from, String to) {
+      RoutedType type, Sources sources, EventBlock block, int event, String from, String to) {
     int traceOffset = block.traceOffset(event);
     String traceId =
         traceOffset < 0
@@ -193,7 +193,7 @@ public final class Verdicts {
     return target == Line.DONE ? "done" : rule.stateName(target == Line.STAY ? state : target);
   }
 
-  private static Map<String, String> fields(EventType type, EventBlock block, int event) {
+  private static Map<String, String> fields(RoutedType type, EventBlock block, int event) {
     FieldType[] types = type.fieldTypes();
     byte[] bytes = block.bytes(event);
     int[] offsets = new int[types.length];

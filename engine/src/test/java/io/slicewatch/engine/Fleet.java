@@ -6,7 +6,7 @@ import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.Finding;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -173,7 +173,7 @@ public final class Fleet {
     }
   }
 
-  private void add(Input.Event input, EventType type) {
+  private void add(Input.Event input, RoutedType type) {
     byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
     int source = sources.intern(input.event().source(), 0);
     int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);

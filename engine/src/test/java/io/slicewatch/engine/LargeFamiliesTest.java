@@ -11,7 +11,7 @@ import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Tags;
 import java.io.IOException;
@@ -170,7 +170,7 @@ final class LargeFamiliesTest {
 
     void send(long afterNs, int source, int flags, String name, String hold) {
       nowNs += afterNs;
-      EventType type = program.latestType(name);
+      RoutedType type = program.latestType(name);
       byte[] fields =
           TraceEvent.of(name, "", nowNs, Map.of("account", "big", "hold", hold))
               .encode(type.schema(), flags != 0);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.faultcheck.load.HandOffs;
-import io.slicewatch.faultcheck.local.LocalCluster;
+import io.slicewatch.faultcheck.local.ClusterUnderTest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -24,8 +24,8 @@ class HandOffsTest {
   @Timeout(300)
   void twoProcessesThatHandOffWithNoTagAreNeverBlamed(@TempDir Path folder) throws Exception {
     int port = LocalFaultsTest.freePorts(NODES + 1);
-    try (LocalCluster cluster =
-        new LocalCluster(LocalFaultsTest.COMMAND, folder, port, "1g", Set.of())) {
+    try (ClusterUnderTest cluster =
+        new ClusterUnderTest(LocalFaultsTest.COMMAND, folder, port, "1g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
       Process capturer = startCapturer(port);
       try {
@@ -50,7 +50,7 @@ class HandOffsTest {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-cp",
             System.getProperty("java.class.path"),
-            Main.class.getName(),
+            FaultCheck.class.getName(),
             "capture",
             "--cluster=127.0.0.1:" + firstPort,
             "--port=" + (firstPort + NODES))

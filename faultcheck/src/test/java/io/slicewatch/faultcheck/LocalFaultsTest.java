@@ -2,15 +2,15 @@ package io.slicewatch.faultcheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.faultcheck.check.Checker;
-import io.slicewatch.faultcheck.check.Findings;
+import io.slicewatch.faultcheck.check.HistoryChecker;
+import io.slicewatch.faultcheck.check.PromiseResults;
 import io.slicewatch.faultcheck.check.Promise;
 import io.slicewatch.faultcheck.history.History;
-import io.slicewatch.faultcheck.load.Recorder;
-import io.slicewatch.faultcheck.load.Workload;
-import io.slicewatch.faultcheck.local.Harm;
-import io.slicewatch.faultcheck.local.LocalCluster;
-import io.slicewatch.faultcheck.local.Nemesis;
+import io.slicewatch.faultcheck.load.HistoryRecorder;
+import io.slicewatch.faultcheck.load.RecordedWorkload;
+import io.slicewatch.faultcheck.local.FaultKind;
+import io.slicewatch.faultcheck.local.ClusterUnderTest;
+import io.slicewatch.faultcheck.local.FaultInjector;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -35,33 +35,33 @@ class LocalFaultsTest {
   void promisesSurviveAnEmptyDiskAndTheLossOfEveryNode(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
     Path file = folder.resolve("history.jsonl");
-    Workload workload =
-        new Workload(
+    RecordedWorkload workload =
+        new RecordedWorkload(
             1,
             Duration.ofSeconds(10),
             4000,
             8,
-            LocalCluster.SOURCE_WAIT,
+            ClusterUnderTest.SOURCE_WAIT,
             Duration.ofMinutes(2),
             false,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             COMMAND,
-            Workload.Clients.BASIC);
+            RecordedWorkload.Clients.BASIC);
     try (History history = new History(file);
-        LocalCluster cluster =
-            new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
+        ClusterUnderTest cluster =
+            new ClusterUnderTest(COMMAND, folder, freePorts(NODES), "2g", Set.of())) {
       cluster.found(NODES, Duration.ofDays(1));
-      Nemesis nemesis = new Nemesis(cluster, 1, false);
-      new Recorder(cluster.api(), history, workload)
+      FaultInjector injector = new FaultInjector(cluster, 1, false);
+      new HistoryRecorder(cluster.api(), history, workload)
           .record(() -> {
             Thread.sleep(3000);
-            for (Harm harm : List.of(Harm.EMPTY_DISK, Harm.KILL_ALL)) {
-              nemesis.inflict(harm, history);
+            for (FaultKind faultKind : List.of(FaultKind.EMPTY_DISK, FaultKind.KILL_ALL)) {
+              injector.inflict(faultKind, history);
             }
           });
     }
 
-    Findings findings = Checker.check(History.read(file));
+    PromiseResults findings = HistoryChecker.check(History.read(file));
     assertThat(findings.broken()).as("%s%n%s", folder, findings).isEmpty();
     assertThat(findings.tested())
         .contains(

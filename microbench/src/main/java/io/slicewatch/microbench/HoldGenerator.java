@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 final class HoldGenerator {
   private static final int ORGS = 100;
 
-  private final Traffic traffic;
+  private final TrafficMix traffic;
   private final int holdsASecond;
   private final int accounts;
   private final EventFeeder feeder;
@@ -30,7 +30,7 @@ final class HoldGenerator {
   private int phase;
   private int closedAccount;
 
-  HoldGenerator(Traffic traffic, EventFeeder feeder) {
+  HoldGenerator(TrafficMix traffic, EventFeeder feeder) {
     this.traffic = traffic;
     this.feeder = feeder;
     this.holdsASecond = traffic.holdsASecond();
@@ -84,7 +84,7 @@ final class HoldGenerator {
     dueHolds[slot] = 0;
     boolean captured = random.nextInt(100) < 85;
     int type = (captured ? captureTypes : releaseTypes)[copy(hold)];
-    (traffic == Traffic.HOLD_ONLY ? feeder.event(type) : withAccount(type, dueAccounts[slot]))
+    (traffic == TrafficMix.HOLD_ONLY ? feeder.event(type) : withAccount(type, dueAccounts[slot]))
         .key(holdSpelling(), hold);
     feeder.tag(heldAtNs[slot]);
     if (captured) {
@@ -93,7 +93,7 @@ final class HoldGenerator {
   }
 
   private void closeOrReopen() {
-    boolean often = traffic == Traffic.THREE_LEVELS;
+    boolean often = traffic == TrafficMix.THREE_LEVELS;
     long period = often ? 25 : holdsASecond;
     if (tick % period != 0) {
       return;
@@ -108,20 +108,20 @@ final class HoldGenerator {
 
   private EventFeeder withAccount(int type, int account) {
     feeder.event(type);
-    if (traffic == Traffic.THREE_LEVELS) {
+    if (traffic == TrafficMix.THREE_LEVELS) {
       feeder.key(Spelling.ACCOUNT, account % ORGS);
     }
-    boolean isLong = traffic == Traffic.LONG_KEYS;
+    boolean isLong = traffic == TrafficMix.LONG_KEYS;
     return feeder.key(isLong ? Spelling.LONG_NON_ASCII : Spelling.ACCOUNT, ~account);
   }
 
   private int account() {
-    boolean hot = traffic == Traffic.ONE_SLICE || random.nextInt(100) < 30;
+    boolean hot = traffic == TrafficMix.ONE_SLICE || random.nextInt(100) < 30;
     return hot ? 0 : (int) Math.pow(accounts, random.nextDouble());
   }
 
   private Spelling holdSpelling() {
-    return traffic == Traffic.LONG_KEYS ? Spelling.LONG_NON_ASCII : Spelling.UUID;
+    return traffic == TrafficMix.LONG_KEYS ? Spelling.LONG_NON_ASCII : Spelling.UUID;
   }
 
   private int copy(long hold) {

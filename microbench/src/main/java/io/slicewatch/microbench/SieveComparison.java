@@ -131,11 +131,11 @@ public final class SieveComparison {
   private SieveComparison(Variant variant, int rate, boolean isAlone) {
     String more =
         IntStream.range(31, variant == Variant.FIFTY_RULES ? 76 : 0)
-            .mapToObj(Traffic.WITHIN_TOLERANCE::formatted)
+            .mapToObj(TrafficMix.WITHIN_TOLERANCE::formatted)
             .collect(Collectors.joining());
-    String rules = Traffic.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
+    String rules = TrafficMix.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
     if (variant == Variant.HOLD_ONLY) {
-      rules = Traffic.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
+      rules = TrafficMix.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
     }
     this.variant = variant;
     this.program =

@@ -23,7 +23,7 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The engine's time for one event, through every rule that it matches and with its share of timers,
- * once state is full: about 10 million instances, or 30 million for {@link Traffic#WHOLE}. At the
+ * once state is full: about 10 million instances, or 30 million for {@link TrafficMix#WHOLE}. At the
  * end it prints the first engine's memory, and the size and time of a snapshot and a restore. The
  * collector and the compiler are set as in a node.
  */
@@ -47,14 +47,14 @@ public class StepBenchmark {
   /** Longer than a settled hold is remembered. */
   private static final int FILL_SECONDS = 210;
 
-  @Param public Traffic traffic;
+  @Param public TrafficMix traffic;
 
   private EventFeeder feeder;
   private HoldGenerator generator;
 
   @Setup(Level.Trial)
   public void fill() {
-    feeder = new EventFeeder(traffic.rules(), traffic == Traffic.WHOLE);
+    feeder = new EventFeeder(traffic.rules(), traffic == TrafficMix.WHOLE);
     generator = new HoldGenerator(traffic, feeder);
     while (generator.seconds() < FILL_SECONDS) {
       generator.fillBlock();

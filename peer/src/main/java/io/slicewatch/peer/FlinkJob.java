@@ -47,7 +47,7 @@ public final class FlinkJob {
     KafkaSource<Payment> source =
         KafkaSource.<Payment>builder()
             .setBootstrapServers(brokers)
-            .setTopics(Brokers.EVENTS)
+            .setTopics(LocalBrokers.EVENTS)
             .setValueOnlyDeserializer(new Decoder())
             .setProperty("max.poll.records", "10000")
             .setProperty("fetch.min.bytes", "262144")
@@ -81,7 +81,7 @@ public final class FlinkJob {
         .setProperty("linger.ms", "50")
         .setRecordSerializer(
             KafkaRecordSerializationSchema.<String>builder()
-                .setTopic(Brokers.VERDICTS)
+                .setTopic(LocalBrokers.VERDICTS)
                 .setValueSerializationSchema(new SimpleStringSchema())
                 .build())
         .build();

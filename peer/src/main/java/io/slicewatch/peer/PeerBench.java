@@ -62,7 +62,7 @@ public final class PeerBench implements Callable<Integer> {
     Path folder = Files.createTempDirectory("peer");
     Result result;
     try (Processes processes = new Processes(folder)) {
-      String brokers = Brokers.start(processes, port, partitions);
+      String brokers = LocalBrokers.start(processes, port, partitions);
       processes.java(
           "flink",
           "-Xms" + heap,

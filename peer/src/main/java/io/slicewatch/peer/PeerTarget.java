@@ -1,6 +1,6 @@
 package io.slicewatch.peer;
 
-import io.slicewatch.bench.Source;
+import io.slicewatch.bench.LoadSource;
 import io.slicewatch.bench.Target;
 import io.slicewatch.emitter.EventType;
 import java.io.ByteArrayOutputStream;
@@ -34,12 +34,12 @@ final class PeerTarget implements Target {
             Map.<String, Object>of("bootstrap.servers", brokers, "auto.offset.reset", "earliest"),
             new ByteArrayDeserializer(),
             new ByteArrayDeserializer());
-    verdicts.assign(List.of(new TopicPartition(Brokers.VERDICTS, 0)));
+    verdicts.assign(List.of(new TopicPartition(LocalBrokers.VERDICTS, 0)));
     Thread.ofPlatform().daemon().start(this::promiseForEver);
   }
 
   @Override
-  public Source source(String name, List<EventType> types) {
+  public LoadSource source(String name, List<EventType> types) {
     sources.add(new ProducerSource(brokers, sources.size(), partitions));
     return sources.getLast();
   }

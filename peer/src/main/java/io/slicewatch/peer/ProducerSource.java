@@ -1,6 +1,6 @@
 package io.slicewatch.peer;
 
-import io.slicewatch.bench.Source;
+import io.slicewatch.bench.LoadSource;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.EventType;
 import java.time.Duration;
@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * A source with its own Kafka producer. Like an emitter, it keeps to one partition and sends
  * promises.
  */
-final class ProducerSource implements Source {
+final class ProducerSource implements LoadSource {
   static final int LINGER_MS = 250;
 
   // The offset between the two clocks is meant to be fixed once.
@@ -64,13 +64,13 @@ final class ProducerSource implements Source {
   }
 
   @Override
-  public Source event(EventType type) {
+  public LoadSource event(EventType type) {
     event.type = (byte) Payment.TYPES.indexOf(type.schema().name());
     return this;
   }
 
   @Override
-  public Source set(String field, CharSequence value) {
+  public LoadSource set(String field, CharSequence value) {
     if (field.equals("account")) {
       event.accountHigh = PackedKey.accountWord(value, 0);
       event.accountLow = PackedKey.accountWord(value, 1);
@@ -82,7 +82,7 @@ final class ProducerSource implements Source {
   }
 
   @Override
-  public Source set(String field, long value) {
+  public LoadSource set(String field, long value) {
     if (field.equals("amount")) {
       event.amount = value;
     } else {
@@ -92,7 +92,7 @@ final class ProducerSource implements Source {
   }
 
   @Override
-  public Source set(String field, boolean value) {
+  public LoadSource set(String field, boolean value) {
     throw new IllegalArgumentException("the standard workload has no bool field");
   }
 
@@ -138,6 +138,6 @@ final class ProducerSource implements Source {
   private void send(Payment payment, long afterNs, Callback done) {
     lastNs = Math.max(clusterTimeNs(), Math.max(lastNs, afterNs) + 1);
     payment.timeNs = lastNs;
-    producer.send(new ProducerRecord<>(Brokers.EVENTS, partition, null, payment.toBytes()), done);
+    producer.send(new ProducerRecord<>(LocalBrokers.EVENTS, partition, null, payment.toBytes()), done);
   }
 }

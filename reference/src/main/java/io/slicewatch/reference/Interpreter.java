@@ -1,8 +1,8 @@
 package io.slicewatch.reference;
 
 import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -41,7 +41,7 @@ public final class Interpreter {
   private final List<Finding> suspects = new ArrayList<>();
   private final List<Transition> linesTaken = new ArrayList<>();
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
-  private final TreeMap<Long, Handover> handovers = new TreeMap<>();
+  private final TreeMap<Long, HandoverSteps> handovers = new TreeMap<>();
   private final WindowValues windows = new WindowValues();
   private @Nullable Map<String, String> slice;
   private Rule withLingering;
@@ -233,16 +233,16 @@ public final class Interpreter {
 
   /**
    * From a time on, another text has the rule's name. No fresh instance is made, and those that are
-   * {@linkplain Handover handed over} are forgotten. This shares the product's decision, which
+   * {@linkplain HandoverSteps handed over} are forgotten. This shares the product's decision, which
    * {@code EditsKeepTheirPromiseTest} checks without it.
    *
    * @param hasPast whether that text has missed events
    */
   public void replaceFrom(long timeNs, Rule next, boolean hasPast) {
     if (handovers.isEmpty()) {
-      withLingering = Lingering.addTo(textAt(timeNs), next);
+      withLingering = LingeringStates.addTo(textAt(timeNs), next);
     }
-    Handover.add(handovers, timeNs, textAt(timeNs), next, hasPast);
+    HandoverSteps.add(handovers, timeNs, textAt(timeNs), next, hasPast);
   }
 
   /** Those of the findings that are failures of a lingering instance, and so only suspects. */
@@ -339,13 +339,13 @@ public final class Interpreter {
 
   /** What is left of a line once the rule has been replaced. */
   private Transition asTaken(Transition line, @Nullable Trigger trigger, int state, long timeNs) {
-    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
+    Map.Entry<Long, HandoverSteps> handover = handovers.floorEntry(timeNs);
     return handover == null ? line : handover.getValue().asTaken(state, line, trigger);
   }
 
   private boolean lingers(Instance instance, @Nullable Trigger trigger, long timeNs) {
-    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
-    String event = trigger == null ? Handover.TIMER : trigger.event();
+    Map.Entry<Long, HandoverSteps> handover = handovers.floorEntry(timeNs);
+    String event = trigger == null ? HandoverSteps.TIMER : trigger.event();
     return handover != null && handover.getValue().lingers(stateAt(timeNs, instance).name(), event);
   }
 

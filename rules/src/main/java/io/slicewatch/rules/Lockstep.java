@@ -105,7 +105,7 @@ final class Lockstep {
         Transition step = choice.line;
         int target = step == null ? Transition.STAY : step.target();
         boolean fails = step != null && step.failure() != null;
-        if (step != null && target >= 0 && Handover.setsAllAfresh(next, step)) {
+        if (step != null && target >= 0 && HandoverSteps.setsAllAfresh(next, step)) {
           results.add(new Result(fails, target, step.assignments()));
         } else if (target == Transition.DONE
             || (other == 0 && isOnlyAbsent(next) && target == Transition.STAY)) {
@@ -159,7 +159,7 @@ final class Lockstep {
 
   private static boolean rulesOut(Choice one, Choice other) {
     return other.failing.stream()
-        .anyMatch(guard -> one.holding.containsAll(Handover.conditions(guard)));
+        .anyMatch(guard -> one.holding.containsAll(HandoverSteps.conditions(guard)));
   }
 
   private static List<Choice> choices(Rule rule, int state, Trigger trigger) {
@@ -168,7 +168,7 @@ final class Lockstep {
     for (Transition line : rule.states().get(state).on()) {
       if (line.triggers().contains(trigger)) {
         Expr guard = line.guard();
-        choices.add(new Choice(line, Handover.fieldConditions(guard), failing));
+        choices.add(new Choice(line, HandoverSteps.fieldConditions(guard), failing));
         if (guard == null) {
           return choices;
         }

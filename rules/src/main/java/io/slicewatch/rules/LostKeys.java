@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * Finds the edits after which a key with a live instance could break both texts and get no verdict,
- * because its instance cannot {@linkplain Lingering linger} past its end.
+ * because its instance cannot {@linkplain LingeringStates linger} past its end.
  *
  * <p>That is so in every state that a child can be in. A child that rested would keep its parent
  * from being copied, and lines cannot tell a parent from a child.
@@ -35,10 +35,10 @@ public final class LostKeys {
   public static boolean arePossible(Rule old, Rule next, RuleSet declared) {
     if (!Set.copyOf(old.parameters()).equals(Set.copyOf(next.parameters()))) {
       return false;
-    } else if (!Lingering.fit(old) || Lockstep.areTooLarge(old, next)) {
+    } else if (!LingeringStates.fit(old) || Lockstep.areTooLarge(old, next)) {
       return true;
     }
-    BitSet childStates = Handover.childStates(old);
+    BitSet childStates = HandoverSteps.childStates(old);
     if (childStates.isEmpty()) {
       return false;
     }
@@ -94,7 +94,7 @@ public final class LostKeys {
   private boolean endsEveryNewChild(Trigger trigger) {
     return old.parameters().equals(next.parameters())
         && Arrays.equals(old.levels(), next.levels())
-        && Handover.childStates(next).stream()
+        && HandoverSteps.childStates(next).stream()
             .mapToObj(next.states()::get)
             .allMatch(state -> alwaysEnds(state, trigger));
   }
@@ -110,7 +110,7 @@ public final class LostKeys {
   private boolean childrenCanReturn() {
     for (int state : parentStates.stream().toArray()) {
       for (Transition line : old.states().get(state).on()) {
-        if ((Handover.keepsCopy(line) || (state == 0 && line.failure() != null))
+        if ((HandoverSteps.keepsCopy(line) || (state == 0 && line.failure() != null))
             && line.triggers().stream().anyMatch(each -> isOfChild(each) && !mintsChild(each))) {
           return true;
         }

@@ -24,7 +24,7 @@ public final class RepeatingTimers {
   private RepeatingTimers() {}
 
   /**
-   * Whether an edit slows or removes such a timer, and the old one would {@linkplain Lingering
+   * Whether an edit slows or removes such a timer, and the old one would {@linkplain LingeringStates
    * linger} and go on giving suspects at its old pace.
    */
   public static boolean outlastEdit(Rule old, Rule next) {
@@ -32,7 +32,7 @@ public final class RepeatingTimers {
     if (shortestPeriodNs(old, (_, _) -> true) >= newPeriodNs) {
       return false;
     }
-    Handover handover = new Handover(old, next, true, false);
+    HandoverSteps handover = new HandoverSteps(old, next, true, false);
     int ownStates = old.states().size();
     return shortestPeriodNs(
             old, (state, line) -> handover.asTaken(state, line, null).target() >= ownStates)

@@ -230,7 +230,7 @@ class LanguageTest {
           k, j { state s { on e -> t } state t { on a on b on d after 1s fail "x" -> done } }         | 'd' goes to every shard
           """)
   void warnsOfLikelyMistakes(String body, String warning) {
-    assertThat(Warnings.of(rule(body))).singleElement().asString().contains(warning);
+    assertThat(RuleWarnings.of(rule(body))).singleElement().asString().contains(warning);
   }
 
   @ParameterizedTest
@@ -252,9 +252,9 @@ class LanguageTest {
 
   @Test
   void aRuleThatCleansUpAfterItselfHasNoWarning() {
-    assertThat(Warnings.of(rule("k { expect a only after b within 1d }"))).isEmpty();
-    assertThat(Warnings.of(rule("k { expect a followed by b within 1d }"))).isEmpty();
-    assertThat(Warnings.of(rule("k, j { expect e followed by b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k { expect a only after b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k { expect a followed by b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k, j { expect e followed by b within 1d }"))).isEmpty();
   }
 
   @Test

@@ -81,7 +81,7 @@ class ParserFuzzTest {
       return false;
     }
     assertThat(Program.of(rules).rules()).hasSameSizeAs(rules.rules());
-    assertThat(Warnings.of(rules)).allMatch(warning -> warning.startsWith("rules:"));
+    assertThat(RuleWarnings.of(rules)).allMatch(warning -> warning.startsWith("rules:"));
     StringBuilder events = new StringBuilder();
     rules
         .declarations()

@@ -27,7 +27,7 @@ class RepeatingTimersTest {
   @Test
   void withNoPastACycleOfTimersEndsAtItsNextFailure() {
     Rule old = rule("after 1ms fail \"x\" -> rest } state rest { after 1ms -> open");
-    Handover fresh = new Handover(old, rule("after 1m fail \"x\" -> open"), false, false);
+    HandoverSteps fresh = new HandoverSteps(old, rule("after 1m fail \"x\" -> open"), false, false);
 
     Transition taken = fresh.asTaken(1, old.states().get(1).after().getFirst(), null);
 

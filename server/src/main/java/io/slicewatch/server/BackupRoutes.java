@@ -2,8 +2,8 @@ package io.slicewatch.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.rules.RuleFile;
@@ -13,7 +13,7 @@ import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,10 +52,10 @@ final class BackupRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        new Route("GET", "/v1/backup", Role.ADMIN, 0, _ -> backUp()),
-        new Route(
+        new HttpRoute("GET", "/v1/backup", Role.ADMIN, 0, _ -> backUp()),
+        new HttpRoute(
             "PUT",
             "/v1/backup",
             Role.ADMIN,
@@ -64,7 +64,7 @@ final class BackupRoutes {
   }
 
   private Answer backUp() {
-    cluster.control(new Request.CatchUp(), Reply.Done.class);
+    cluster.control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     ClusterMap map = cluster.map();
     Settings settings = map.settings();
     return Answer.json(
@@ -83,12 +83,12 @@ final class BackupRoutes {
     Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
     files.forEach((name, text) -> Call.required(text, name));
     if (!files.isEmpty()) {
-      cluster.control(new Request.ApplyRules(files, false, true), Reply.Applied.class);
+      cluster.control(new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class);
     }
     String name = UUID.nameUUIDFromBytes(backup.toString().getBytes(UTF_8)).toString();
-    cluster.control(new Request.Succeed(name, settings, files), Reply.Done.class);
+    cluster.control(new OperatorRequest.Succeed(name, settings, files), OperatorReply.Done.class);
     if (!files.isEmpty()) {
-      cluster.control(new Request.ApplyRules(files, false, false), Reply.Applied.class);
+      cluster.control(new OperatorRequest.ApplyRules(files, false, false), OperatorReply.Applied.class);
     }
     String restored = "Restored the settings and " + files.size() + " rule files.";
     return Answer.json(Map.of("message", restored + " All time until now is a gap."));

@@ -1,7 +1,7 @@
 package io.slicewatch.server;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -19,7 +19,7 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Machine;
@@ -104,7 +104,7 @@ public final class Node {
   }
 
   /** A node's routes, less the console's. A test compares them with {@code openapi.json}. */
-  public static List<Route> routes(ClusterAccess cluster) {
+  public static List<HttpRoute> routes(ClusterAccess cluster) {
     return Stream.of(
             Api.routes(cluster),
             new DestinationRoutes(cluster).routes(),
@@ -163,7 +163,7 @@ public final class Node {
         context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
         new Arrivals(
-            port.greetings(),
+            port.handshakeStarts(),
             swept -> {
               runtime.tell(PostDesk.address(self.id()), swept);
               if (swept.lately() != null) {
@@ -202,9 +202,9 @@ public final class Node {
   private static void handOver(NodeRuntime runtime) {
     String outcome =
         runtime
-            .ask(Address.agent(runtime.node()), new Request.HandOver(), LONGEST_HAND_OVER)
+            .ask(Address.agent(runtime.node()), new OperatorRequest.HandOver(), LONGEST_HAND_OVER)
             .handle((reply, _) ->
-                reply instanceof Reply.Done
+                reply instanceof OperatorReply.Done
                     ? "has handed over its logs"
                     : "leaves its logs to fail over")
             .join();

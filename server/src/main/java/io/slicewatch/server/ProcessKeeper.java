@@ -1,8 +1,8 @@
 package io.slicewatch.server;
 
 import io.slicewatch.cluster.control.ControlMessage;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.NodeServices;
@@ -12,7 +12,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.disk.DataFolder;
-import io.slicewatch.server.net.Peers;
+import io.slicewatch.server.net.PeerLinks;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Machine;
@@ -53,7 +53,7 @@ final class ProcessKeeper implements Actor {
 
   @Override
   public void start() {
-    context.send(Address.agent(runtime.node()), new Request.Follow());
+    context.send(Address.agent(runtime.node()), new OperatorRequest.Follow());
   }
 
   @Override
@@ -62,9 +62,9 @@ final class ProcessKeeper implements Actor {
       onMap.accept(map);
       membership.follow(map);
       if (services == null) {
-        context.send(Address.agent(runtime.node()), new Request.GetView());
+        context.send(Address.agent(runtime.node()), new OperatorRequest.GetView());
       }
-    } else if (message instanceof Reply.NodeView view) {
+    } else if (message instanceof OperatorReply.NodeView view) {
       services = view.services();
     } else if (message instanceof ControlMessage.Replaced replaced) {
       stopForGood(replaced.endpoint());
@@ -83,7 +83,7 @@ final class ProcessKeeper implements Actor {
 
   private ProcessStatus status() {
     Runtime jvm = Runtime.getRuntime();
-    Peers.Counts traffic = runtime.peers().counts();
+    PeerLinks.Counts traffic = runtime.peers().counts();
     return new ProcessStatus(
         ProcessHandle.current().pid(),
         Math.round((System.nanoTime() - startNs) / 1e6) / 1000.0,

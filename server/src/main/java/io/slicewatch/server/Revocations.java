@@ -1,14 +1,14 @@
 package io.slicewatch.server;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.TokenRoutes;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.security.Guard;
 import java.time.Duration;
@@ -46,19 +46,19 @@ final class Revocations {
    * paused when the token was revoked, so for an order it first asks the controller. A drained node
    * hears of no revocations, and so serves nobody.
    */
-  void catchUp(Route route) {
+  void catchUp(HttpRoute route) {
     if (route.isOrder()) {
       Address agent = Address.agent(cluster.node());
       Message reply =
-          ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
-      if (!(reply instanceof Reply.Done) && !RECOVERY_PATHS.contains(route.path())) {
+          ClusterAccess.await(cluster.ask(agent, new OperatorRequest.CatchUp(), CONTROLLER_PATIENCE));
+      if (!(reply instanceof OperatorReply.Done) && !RECOVERY_PATHS.contains(route.path())) {
         throw HttpFailure.unavailable(
             "the controller does not answer, so this node cannot check the token");
       }
     } else if (hasHeard) {
       return;
     }
-    Reply.NodeView view = cluster.memberView();
+    OperatorReply.NodeView view = cluster.memberView();
     if (view.map() != null && view.services() != null) {
       follow(view.map());
     } else if (!RECOVERY_PATHS.contains(route.path())) {

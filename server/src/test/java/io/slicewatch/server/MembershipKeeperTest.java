@@ -3,7 +3,7 @@ package io.slicewatch.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.disk.DataFolder;
@@ -63,7 +63,7 @@ class MembershipKeeperTest {
             "destination/violations", json.formatted("violations"));
     ClusterMap map =
         ClusterMap.empty(Settings.defaults(1).withValues(values))
-            .withSeats(List.of(new Seat(0, 1)));
+            .withSeats(List.of(new VoterSeat(0, 1)));
     try (DataFolder folder = DataFolder.open(path)) {
       new MembershipKeeper(folder, new Membership(1, 0, Map.of(), Set.of())).follow(map);
 

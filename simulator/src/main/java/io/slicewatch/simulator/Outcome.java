@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
-import io.slicewatch.simulator.oracle.Tally;
+import io.slicewatch.simulator.oracle.OracleTally;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ public record Outcome(
     String detail,
     long virtualNs,
     int events,
-    Tally tally,
+    OracleTally tally,
     Map<Fault, Integer> faults,
     long fingerprint) {
   public long seed() {

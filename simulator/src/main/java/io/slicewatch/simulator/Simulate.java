@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
-import io.slicewatch.simulator.oracle.Tally;
+import io.slicewatch.simulator.oracle.OracleTally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,7 +85,7 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new Replay(new Recipe(seed, allowed, nodes, excused), shown).run().passed() ? 0 : 1;
+      return new SeedReplay(new Recipe(seed, allowed, nodes, excused), shown).run().passed() ? 0 : 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);
@@ -144,7 +144,7 @@ public final class Simulate implements Callable<Integer> {
             .mapToLong(n -> n)
             .sum(),
         outcomes.stream().mapToLong(Outcome::events).sum(),
-        outcomes.stream().map(Outcome::tally).reduce(Tally.NONE, Tally::plus));
+        outcomes.stream().map(Outcome::tally).reduce(OracleTally.NONE, OracleTally::plus));
     Map<String, List<Long>> failed = new TreeMap<>();
     outcomes.stream()
         .filter(outcome -> !outcome.passed())

@@ -6,7 +6,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.faults.Dismissals;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.Nemesis;
@@ -14,7 +14,7 @@ import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
-import io.slicewatch.simulator.invariants.Recovery;
+import io.slicewatch.simulator.invariants.RecoveryCheck;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
 import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
@@ -24,9 +24,9 @@ import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
-import io.slicewatch.simulator.oracle.Tally;
+import io.slicewatch.simulator.oracle.OracleTally;
 import io.slicewatch.simulator.world.Network;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -65,28 +65,28 @@ public final class Simulation {
   private static final int OVERLOAD_ONE_IN = 40;
 
   private final Recipe recipe;
-  private final World world;
+  private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final boolean overloads;
   private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
-  private final Subscriber subscriber;
+  private final SimulatedSubscriber subscriber;
   private final Nemesis nemesis;
-  private final Recovery recovery;
+  private final RecoveryCheck recovery;
   private final Dismissals dismissals;
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
   private Duration greatestLag = Duration.ZERO;
   private long fingerprint;
-  private Tally tally = Tally.NONE;
+  private OracleTally tally = OracleTally.NONE;
 
   /**
    * @param history takes a line for each fault and each phase
    */
   public Simulation(Recipe recipe, Consumer<String> history) {
     this.recipe = recipe;
-    this.world = new World(recipe.seed());
+    this.world = new SimulatedWorld(recipe.seed());
     this.random = world.newRandom();
     this.history =
         line ->
@@ -102,14 +102,14 @@ public final class Simulation {
     Shape shape = Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2);
     int zones = recipe.seed() >= WITH_ZONES && shape.machines() == shape.nodes() ? 3 : 0;
     this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
-    this.subscriber = new Subscriber(cluster);
+    this.subscriber = new SimulatedSubscriber(cluster);
     Operator operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
     this.limits = new ClockLimits(world::trueTimeNs);
     this.nemesis =
         new Nemesis(cluster, operator, dismissals, tenants, limits, recipe.faults(), this.history);
-    this.recovery = new Recovery(cluster, operator);
+    this.recovery = new RecoveryCheck(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
             new DecisionsStand(),
@@ -127,7 +127,7 @@ public final class Simulation {
     return tenants;
   }
 
-  public Subscriber subscriber() {
+  public SimulatedSubscriber subscriber() {
     return subscriber;
   }
 

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscribe;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -60,7 +60,7 @@ class AwayDuringVouchTest extends ClusterScenario {
     restored.disk().restore(old);
     cluster.boot(restored);
     run(5_000);
-    new Operator(cluster).await(new Request.Vouch(restored.id(), true));
+    new Operator(cluster).await(new OperatorRequest.Vouch(restored.id(), true));
     run(45_000);
     world.network().setFilter((_, _, _) -> false);
     run(3_000);

@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
@@ -116,7 +116,7 @@ class BackupTest extends ClusterScenario {
       cluster.boot(host);
     }
     run(10_000);
-    others.forEach(host -> operator.await(new Request.Vouch(host.id(), true)));
+    others.forEach(host -> operator.await(new OperatorRequest.Vouch(host.id(), true)));
     run(10_000);
     if (restartsAfterVouch) {
       others.getFirst().kill();

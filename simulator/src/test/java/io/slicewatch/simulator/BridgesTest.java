@@ -11,9 +11,9 @@ import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.EmitterHost;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +35,10 @@ class BridgesTest {
   private static final EventType OPEN = EventType.named("open").key("id");
   private static final EventType PING = EventType.named("ping").key("id");
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final List<Emitter> bridges = new ArrayList<>();
 
   @AfterEach

@@ -13,7 +13,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.EmitterHost;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.DataFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ class CadenceTest {
   @ParameterizedTest
   @CsvSource({"150, 30, 250", "250, 30, 500", "250, 1, 250"})
   void aCrowdSendsLessOftenAndIsNeverOverdue(int sources, int waitSeconds, long periodMs) {
-    World world = new World(1);
+    SimulatedWorld world = new SimulatedWorld(1);
     Shape shape = new Shape(3, 3, 1, 1, 1L << 30, Duration.ofSeconds(waitSeconds));
     SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
     EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
@@ -63,7 +63,7 @@ class CadenceTest {
 
   @Test
   void aSourceOfACrowdedLaneSendsOnlyDataAndIsAcknowledgedOnlyForWhatIsCommitted() {
-    World world = new World(1);
+    SimulatedWorld world = new SimulatedWorld(1);
     Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)).crowdedIf(true);
     SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
     EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
@@ -99,7 +99,7 @@ class CadenceTest {
 
   @Test
   void aBusySourceIsAcknowledgedWithoutAskingButOnlyForWhatIsCommitted() {
-    World world = new World(1);
+    SimulatedWorld world = new SimulatedWorld(1);
     Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30));
     SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
     EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());

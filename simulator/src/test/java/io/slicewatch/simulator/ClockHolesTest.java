@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.engine.Verdict;
@@ -12,11 +12,11 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
@@ -52,10 +52,10 @@ class ClockHolesTest {
       rule unexpired per id { state start { on use if floor(time / 1s) > ends_s fail "expired" } }
       """;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
 
   @AfterEach
   void shutDown() {
@@ -554,11 +554,11 @@ class ClockHolesTest {
 
   private void applyRule(String text) {
     run(3000);
-    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("more", text), true, false));
+    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("more", text), true, false));
   }
 
   private Host leader() {
-    var status = new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
+    var status = new Operator(cluster).await(new OperatorRequest.GetStatus()).orElseThrow();
     return world.host(((ControllerStatus) status).leader());
   }
 

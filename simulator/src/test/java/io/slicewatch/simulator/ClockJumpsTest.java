@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
@@ -20,10 +20,10 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.ClockReading;
 import java.time.Duration;
 import java.util.List;
@@ -43,11 +43,11 @@ class ClockJumpsTest {
       rule settled per id { expect order followed by settle within 90s }
       """;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           world, new Shape(3, 3, 3, 2, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
 
   @AfterEach
   void shutDown() {
@@ -179,7 +179,7 @@ class ClockJumpsTest {
     long dueNs = orderAndLeave();
     for (long choice = 0; cluster.map().log(0).primary().node() == node(0).id(); choice++) {
       var _ =
-          new Operator(cluster).await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, choice));
+          new Operator(cluster).await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, choice));
       run(1000);
     }
     world
@@ -307,7 +307,7 @@ class ClockJumpsTest {
   }
 
   private Host node(int afterLeader) {
-    var status = new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
+    var status = new Operator(cluster).await(new OperatorRequest.GetStatus()).orElseThrow();
     int leader = ((ControllerStatus) status).leader();
     List<Host> running = cluster.hosts().stream().filter(Host::running).toList();
     return running.get((running.indexOf(world.host(leader)) + afterLeader) % running.size());

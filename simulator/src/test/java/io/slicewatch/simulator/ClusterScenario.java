@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,14 +15,14 @@ import org.junit.jupiter.api.AfterEach;
 
 /** What a scripted test starts from: a new cluster with its rules, and a reader of its verdicts. */
 abstract class ClusterScenario {
-  final World world = new World(1);
+  final SimulatedWorld world = new SimulatedWorld(1);
   final SimulatedCluster cluster;
-  final Subscriber subscriber;
+  final SimulatedSubscriber subscriber;
   private final RuleSet declarations;
 
   ClusterScenario(Shape shape, String rules) {
     cluster = new SimulatedCluster(world, shape, Map.of("all", rules));
-    subscriber = new Subscriber(cluster);
+    subscriber = new SimulatedSubscriber(cluster);
     declarations = RuleSet.compile(rules);
   }
 

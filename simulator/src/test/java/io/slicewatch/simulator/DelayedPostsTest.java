@@ -3,7 +3,7 @@ package io.slicewatch.simulator;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
@@ -15,10 +15,10 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,10 +46,10 @@ class DelayedPostsTest {
   /** After an outage of every node, all rules wait this long for sources that began in it. */
   private static final int NEWCOMER_WAIT_S = 30;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final Operator operator = new Operator(cluster);
   private boolean mayBeDelayed = true;
   private int sequence;
@@ -279,7 +279,7 @@ class DelayedPostsTest {
   @Test
   void aNodeThatLeavesWithoutHavingHadPostsMakesNoGap() {
     settleOne();
-    operator.await(new Request.Drain(bystander().id(), false));
+    operator.await(new OperatorRequest.Drain(bystander().id(), false));
     for (int i = 0; i < 20; i++) {
       post("hold", "k" + i);
       run(1);

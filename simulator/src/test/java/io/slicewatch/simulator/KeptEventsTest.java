@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
@@ -120,7 +120,7 @@ class KeptEventsTest extends ClusterScenario {
     assertThat(backtest(0).getFirst().fromNs())
         .isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
 
-    assertThat(operator.await(new Request.SetValue(EventRetention.AGE_KEY, null))).isPresent();
+    assertThat(operator.await(new OperatorRequest.SetValue(EventRetention.AGE_KEY, null))).isPresent();
     run(5000);
     assertThat(keptPaths()).isEmpty();
   }
@@ -217,7 +217,7 @@ class KeptEventsTest extends ClusterScenario {
   private void keepFor(Duration age) {
     assertThat(
             operator.await(
-                new Request.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))
+                new OperatorRequest.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))
         .isPresent();
   }
 

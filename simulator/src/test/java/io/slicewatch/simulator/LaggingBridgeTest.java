@@ -2,8 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
@@ -156,9 +156,9 @@ class LaggingBridgeTest extends ClusterScenario {
     run(5000);
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
     assertThat(
-            new Operator(cluster).await(new Request.ApplyRules(Map.of("all", more), true, false)))
+            new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", more), true, false)))
         .get()
-        .isInstanceOf(Reply.Applied.class);
+        .isInstanceOf(OperatorReply.Applied.class);
     run(3000);
     relayOne(pauseMs);
     assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect);

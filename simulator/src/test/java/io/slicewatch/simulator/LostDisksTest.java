@@ -3,8 +3,8 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.Verdict;
@@ -63,7 +63,7 @@ class LostDisksTest extends ClusterScenario {
     gone.forEach(node -> cluster.giveUp(world.host(node)));
     run(1_000 * afterSeconds);
 
-    assertThat(operator.await(new Request.GiveUpDisks(gone))).containsInstanceOf(Reply.Done.class);
+    assertThat(operator.await(new OperatorRequest.GiveUpDisks(gone))).containsInstanceOf(OperatorReply.Done.class);
     run(20_000);
     emit("shut", "early");
     emit("hold", "never-captured");
@@ -82,8 +82,8 @@ class LostDisksTest extends ClusterScenario {
   @Test
   void statusNamesTheCommandAndARunningNodeIsNotGivenUp() {
     List<Integer> gone = holdersOf("lane");
-    assertThat(operator.await(new Request.GiveUpDisks(gone)))
-        .containsInstanceOf(Reply.Refused.class);
+    assertThat(operator.await(new OperatorRequest.GiveUpDisks(gone)))
+        .containsInstanceOf(OperatorReply.Refused.class);
     gone.forEach(node -> cluster.giveUp(world.host(node)));
     run(8_000);
 
@@ -91,7 +91,7 @@ class LostDisksTest extends ClusterScenario {
   }
 
   private List<ControllerStatus.Wait> waits() {
-    return ((ControllerStatus) operator.await(new Request.GetStatus()).orElseThrow()).waits();
+    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow()).waits();
   }
 
   private List<Integer> holdersOf(String what) {

@@ -8,7 +8,7 @@ import io.slicewatch.emitter.EventType;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.EmitterHost;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,7 @@ class MissingFieldTest {
   private static final EventType ORDER = EventType.named("order").key("id");
   private static final EventType REFUND = EventType.named("refund").key("id");
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
 

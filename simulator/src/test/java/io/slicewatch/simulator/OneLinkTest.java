@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ class OneLinkTest {
       rule alarms per id { state start { on alarm fail "alarm" } }
       """;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
 
   @AfterEach
   void shutDown() {
@@ -35,7 +35,7 @@ class OneLinkTest {
   void alertsGoOn(int machines, int one, int other) {
     Shape shape = new Shape(3, machines, 3, 3, 1L << 30, Duration.ofSeconds(30));
     SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
-    Subscriber subscriber = new Subscriber(cluster);
+    SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
     Application shop =
         new Application(
             cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);

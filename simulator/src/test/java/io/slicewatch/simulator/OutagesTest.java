@@ -3,7 +3,7 @@ package io.slicewatch.simulator;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.runtime.Message;
@@ -14,11 +14,11 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,10 +60,10 @@ class OutagesTest {
   /** After an outage of every node, all rules wait this long for sources that began in it. */
   private static final int NEWCOMER_WAIT_S = 30;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
   @AfterEach
@@ -129,7 +129,7 @@ class OutagesTest {
     run(10);
     cluster.hosts().forEach(cluster::boot);
     run(8);
-    operator.await(new Request.Shuffle(Request.Shuffle.Move.ADD_LANE, 0));
+    operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.ADD_LANE, 0));
     run(8);
     assertThat(cluster.map().lanes()).hasSize(3);
     world.network().healAll();
@@ -163,7 +163,7 @@ class OutagesTest {
         .filter(host -> host.equals(survivor) || !pair.contains(host))
         .forEach(cluster::boot);
     run(10);
-    operator.await(new Request.Vouch(survivor.id()));
+    operator.await(new OperatorRequest.Vouch(survivor.id()));
     run(90);
 
     assertThat(subscriber.violations()).isEmpty();
@@ -348,7 +348,7 @@ class OutagesTest {
         .network()
         .addObserver((_, _, message) -> {
           if (message instanceof VerdictMessage.Publish publish) {
-            published.addAll(Subscriber.decode(publish.batch()));
+            published.addAll(SimulatedSubscriber.decode(publish.batch()));
           }
         });
     emit(connect("hold"), "hold", 0, 1);

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Segment;
@@ -15,7 +15,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ class OverrideAfterFailoverTest {
   private static final String RULES =
       "event alarm(id: key) rule alarms per id { state start { on alarm fail \"alarm\" } }";
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           world, new Shape(4, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
@@ -82,7 +82,7 @@ class OverrideAfterFailoverTest {
     world.runFor(Duration.ofSeconds(10));
     Runnable forgetNewerMaps = markStoredMaps();
     int added = cluster.map().lanes().size();
-    operator.await(new Request.Shuffle(Request.Shuffle.Move.ADD_LANE, 0));
+    operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.ADD_LANE, 0));
     world.runFor(Duration.ofSeconds(3));
     for (int shop = 0; accepted(added) == 0; shop++) {
       acceptOne(newShop("shop-" + shop));
@@ -133,7 +133,7 @@ class OverrideAfterFailoverTest {
 
   private void moveALog() {
     operator.await(
-        new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
+        new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
     world.runFor(Duration.ofSeconds(1));
   }
 
@@ -148,10 +148,10 @@ class OverrideAfterFailoverTest {
   private void override() {
     List.of(0, 2).forEach(node -> cluster.giveUp(world.host(node)));
     cluster.hosts().forEach(cluster::boot);
-    List<Request> advice =
+    List<OperatorRequest> advice =
         List.of(
-            new Request.OverrideVoters(List.of(0, 2)), new Request.Vouch(1), new Request.Vouch(3));
-    for (Request request : advice) {
+            new OperatorRequest.OverrideVoters(List.of(0, 2)), new OperatorRequest.Vouch(1), new OperatorRequest.Vouch(3));
+    for (OperatorRequest request : advice) {
       world.runFor(Duration.ofSeconds(5));
       operator.await(request);
     }

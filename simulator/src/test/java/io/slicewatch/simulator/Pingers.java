@@ -3,7 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.Verdict;
@@ -11,9 +11,9 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +33,10 @@ final class Pingers implements AutoCloseable {
       """;
   private static final Duration STEP = Duration.ofMillis(50);
 
-  final World world = new World(1);
+  final SimulatedWorld world = new SimulatedWorld(1);
   final SimulatedCluster cluster;
   final Operator operator;
-  private final Subscriber subscriber;
+  private final SimulatedSubscriber subscriber;
   final List<Application> sources;
   private int pings;
   private int timed;
@@ -44,7 +44,7 @@ final class Pingers implements AutoCloseable {
   Pingers(int nodes, int lanes, int zones) {
     Shape shape = new Shape(nodes, nodes, lanes, nodes, 1L << 30, Duration.ofSeconds(30));
     cluster = new SimulatedCluster(world, shape, Map.of("all", RULES), zones);
-    subscriber = new Subscriber(cluster);
+    subscriber = new SimulatedSubscriber(cluster);
     operator = new Operator(cluster);
     world.runFor(Duration.ofSeconds(5));
     List<EventSchema> schemas = List.copyOf(RuleSet.compile(RULES).events().values());
@@ -73,7 +73,7 @@ final class Pingers implements AutoCloseable {
 
   /** The greatest delay of the alerts that have come since this was last called. */
   Duration takeWorstAlert() {
-    List<Subscriber.Delivery> all = subscriber.deliveries();
+    List<SimulatedSubscriber.Delivery> all = subscriber.deliveries();
     long worstNs =
         all.subList(timed, all.size()).stream()
             .mapToLong(each -> each.arrivedNs() - each.verdict().timeNs())
@@ -98,7 +98,7 @@ final class Pingers implements AutoCloseable {
   ControllerStatus statusAt(int node) {
     return (ControllerStatus)
         operator
-            .await(Address.agent(node), new Request.GetStatus(), Duration.ofSeconds(3))
+            .await(Address.agent(node), new OperatorRequest.GetStatus(), Duration.ofSeconds(3))
             .orElseThrow();
   }
 

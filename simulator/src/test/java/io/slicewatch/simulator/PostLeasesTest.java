@@ -2,8 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -13,7 +13,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
-import io.slicewatch.simulator.cluster.Port;
+import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.cluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,7 +151,7 @@ class PostLeasesTest extends ClusterScenario {
     run(1500);
     List<Message> answers = offerCapture();
     run(10_000);
-    assertThat(answers).containsExactly(new Port.Unavailable());
+    assertThat(answers).containsExactly(new FakePort.Unavailable());
     restartTroubled();
     world.network().healAll();
 
@@ -215,7 +215,7 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).anyMatch(each -> each.binding().containsValue("a"));
 
     if (isDrained) {
-      operator.await(new Request.Drain(troubled, false));
+      operator.await(new OperatorRequest.Drain(troubled, false));
     } else {
       dismissAll();
     }
@@ -349,9 +349,9 @@ class PostLeasesTest extends ClusterScenario {
     int node = leadsALane ? leader : troubled;
     postHolds(0, 70);
     List<Message> answers = new ArrayList<>();
-    operator.ask(Address.agent(node), new Request.HandOver(), answers::add);
+    operator.ask(Address.agent(node), new OperatorRequest.HandOver(), answers::add);
     postHolds(70, 120);
-    assertThat(answers).hasOnlyElementsOfType(Reply.Done.class).isNotEmpty();
+    assertThat(answers).hasOnlyElementsOfType(OperatorReply.Done.class).isNotEmpty();
     // Its address goes with it, as a pod's does.
     world.host(node).losePower();
     postHolds(120, 200);

@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.rules.RuleSet;
@@ -41,7 +41,7 @@ class PostToAWakingNodeTest extends ClusterScenario {
     // The lane's primary is the node that follows the other's clock.
     Host primary = world.host(1);
     for (int seed = 0; cluster.map().log(0).primary().node() != 1 && seed < 20; seed++) {
-      operator.await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, seed));
+      operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, seed));
       run(2_000);
     }
     assertThat(cluster.map().log(0).primary().node()).isEqualTo(1);

@@ -12,9 +12,9 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,10 +53,10 @@ class PostedTimesTest {
       """;
   private static final RuleSet RULES = RuleSet.compile(TEXT);
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", TEXT));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
   private int laneOfLastPost;

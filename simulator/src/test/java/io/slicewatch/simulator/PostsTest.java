@@ -10,9 +10,9 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Keys;
 import java.time.Duration;
@@ -40,15 +40,15 @@ class PostsTest {
   private static final Duration ANSWER_WAIT = Duration.ofMillis(400);
 
   private static final class Rig {
-    final World world;
+    final SimulatedWorld world;
     final SimulatedCluster cluster;
-    final Subscriber subscriber;
+    final SimulatedSubscriber subscriber;
     final Operator operator;
 
     Rig(long seed) {
-      world = new World(seed);
+      world = new SimulatedWorld(seed);
       cluster = new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-      subscriber = new Subscriber(cluster);
+      subscriber = new SimulatedSubscriber(cluster);
       operator = new Operator(cluster);
       world.runFor(Duration.ofSeconds(5));
     }

@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
@@ -11,8 +11,8 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +36,10 @@ class RefusedTimesTest {
       """;
   private static final RuleSet RULES = RuleSet.compile(TEXT);
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", TEXT));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final Operator operator = new Operator(cluster);
   private final long startNs;
 
@@ -162,7 +162,7 @@ class RefusedTimesTest {
   void aPostThatWasReadBeforeAChangeOfRulesIsReadAgainAndCountsOnce() {
     int before = cluster.map().inForce().number();
     String text = TEXT + " event other(id: key)";
-    assertThat(operator.await(new Request.ApplyRules(Map.of("all", text), false, false)))
+    assertThat(operator.await(new OperatorRequest.ApplyRules(Map.of("all", text), false, false)))
         .isPresent();
     Post post = held("a").event("pay", "capture", "a").unnumbered();
     long nowNs = world.host(0).monotonicNs();

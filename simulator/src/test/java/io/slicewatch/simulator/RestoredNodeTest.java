@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -139,7 +139,7 @@ class RestoredNodeTest extends ClusterScenario {
     loseAndRestore(() -> {});
     vouch();
     for (int i = 0; i < 8; i++) {
-      operator.await(new Request.Shuffle(Request.Shuffle.Move.MERGE_SHARDS, i));
+      operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MERGE_SHARDS, i));
       run(10_000);
     }
     emit("shut", "early");
@@ -281,7 +281,7 @@ class RestoredNodeTest extends ClusterScenario {
     FakeDisk.Image old = restored.disk().image();
     run(5_000);
     restore(old);
-    operator.await(new Request.Vouch(restored.id(), true));
+    operator.await(new OperatorRequest.Vouch(restored.id(), true));
     run(8_000);
     emit("hold", "new");
   }
@@ -336,7 +336,7 @@ class RestoredNodeTest extends ClusterScenario {
 
   private void vouch() {
     for (int i = 0; i < 2; i++) {
-      operator.await(new Request.Vouch(restored.id(), true));
+      operator.await(new OperatorRequest.Vouch(restored.id(), true));
       run(25_000);
     }
     run(30_000);

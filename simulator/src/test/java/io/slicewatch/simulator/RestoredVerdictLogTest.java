@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
@@ -10,7 +10,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
@@ -159,7 +159,7 @@ class RestoredVerdictLogTest extends ClusterScenario {
 
   private void vouch(Host restored) {
     for (int i = 0; i < 2; i++) {
-      operator.await(new Request.Vouch(restored.id(), true));
+      operator.await(new OperatorRequest.Vouch(restored.id(), true));
       run(25_000);
     }
   }
@@ -185,7 +185,7 @@ class RestoredVerdictLogTest extends ClusterScenario {
     for (long cursor = 0, end = 1; cursor < end; ) {
       Page page = pageAt(cursor);
       assertThat(page.from()).isEqualTo(cursor);
-      page.batches().forEach(batch -> stored.addAll(Subscriber.decode(batch)));
+      page.batches().forEach(batch -> stored.addAll(SimulatedSubscriber.decode(batch)));
       cursor = page.next();
       end = page.end();
     }

@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -164,7 +164,7 @@ class ScoutAndClockGapTest extends ClusterScenario {
   }
 
   private void apply(String rules) {
-    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("all", rules), false, true));
+    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", rules), false, true));
   }
 
   private Host idleNode() {

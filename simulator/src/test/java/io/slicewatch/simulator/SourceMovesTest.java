@@ -12,11 +12,11 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,18 +51,18 @@ class SourceMovesTest {
   }
 
   private static final class Rig {
-    final World world;
+    final SimulatedWorld world;
     final SimulatedCluster cluster;
-    final Subscriber subscriber;
+    final SimulatedSubscriber subscriber;
     final Operator operator;
     int ticks;
 
     Rig(long seed) {
-      world = new World(seed);
+      world = new SimulatedWorld(seed);
       cluster =
           new SimulatedCluster(
               world, new Shape(4, 4, 2, 1, 1L << 30, Duration.ofSeconds(6)), Map.of("all", RULES));
-      subscriber = new Subscriber(cluster);
+      subscriber = new SimulatedSubscriber(cluster);
       operator = new Operator(cluster);
       world.runUntil(cluster::isReady, Duration.ofSeconds(5));
     }

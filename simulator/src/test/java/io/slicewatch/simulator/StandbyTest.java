@@ -2,8 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -87,7 +87,7 @@ class StandbyTest {
 
       backup.setFull(false);
       if (isPlanned) {
-        rig.operator.ask(Address.agent(pair.getFirst()), new Request.HandOver(), _ -> {});
+        rig.operator.ask(Address.agent(pair.getFirst()), new OperatorRequest.HandOver(), _ -> {});
       } else {
         rig.world.host(pair.getFirst()).pause();
       }
@@ -106,9 +106,9 @@ class StandbyTest {
     try (Pingers rig = new Pingers(nodes, nodes, 0)) {
       for (Host node : rig.cluster.hosts()) {
         List<Message> replies = new ArrayList<>();
-        rig.operator.ask(Address.agent(node.id()), new Request.HandOver(), replies::add);
+        rig.operator.ask(Address.agent(node.id()), new OperatorRequest.HandOver(), replies::add);
         rig.pingUntil(() -> !replies.isEmpty(), 3);
-        assertThat(replies.getFirst()).isInstanceOf(Reply.Done.class);
+        assertThat(replies.getFirst()).isInstanceOf(OperatorReply.Done.class);
         assertThat(rig.writesToALog(node.id())).isFalse();
         node.kill();
         rig.ping(2);
@@ -145,8 +145,8 @@ class StandbyTest {
   @Test
   void aNodeThatNoOtherCanReplaceDoesNotWaitToStop() {
     try (Pingers rig = new Pingers(2, 1, 0)) {
-      assertThat(rig.operator.await(Address.agent(0), new Request.HandOver(), PLANNED))
-          .containsInstanceOf(Reply.Refused.class);
+      assertThat(rig.operator.await(Address.agent(0), new OperatorRequest.HandOver(), PLANNED))
+          .containsInstanceOf(OperatorReply.Refused.class);
     }
   }
 
@@ -156,7 +156,7 @@ class StandbyTest {
       List<Integer> leaving = rig.lane(0).open().holders();
       List<List<Integer>> pairs = new ArrayList<>();
       rig.cluster.onNewMap(map -> pairs.add(map.log(0).open().holders()));
-      rig.operator.request(new Request.Drain(leaving, false), _ -> {});
+      rig.operator.request(new OperatorRequest.Drain(leaving, false), _ -> {});
       rig.pingUntil(() -> rig.cluster.map().members().size() == 4, 60);
 
       List<List<Integer>> steps = pairs.stream().distinct().toList();

@@ -2,8 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
@@ -11,11 +11,11 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +34,11 @@ class VouchesTest {
       rule opened per case { expect shut only after open within 1h }
       """;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           world, new Shape(3, 2, 1, 4, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
   @AfterEach
@@ -149,9 +149,9 @@ class VouchesTest {
   }
 
   private void vouch(Host host, boolean restored) {
-    assertThat(operator.await(new Request.Vouch(host.id(), restored)))
+    assertThat(operator.await(new OperatorRequest.Vouch(host.id(), restored)))
         .get()
-        .isInstanceOf(Reply.Done.class);
+        .isInstanceOf(OperatorReply.Done.class);
     world.runFor(Duration.ofSeconds(25));
   }
 

@@ -2,16 +2,16 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +26,10 @@ class WithdrawalHolesTest {
       "rule shipped per id { expect order followed by ship within 5s }";
   private static final Map<String, Object> KEY = Map.of("id", "k");
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", EVENTS + RULE));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
 
   @AfterEach
   void shutDown() {
@@ -59,8 +59,8 @@ class WithdrawalHolesTest {
     store.emit("ship", KEY);
     run(8000);
     assertThat(subscriber.violations()).hasSize(1);
-    var apply = new Request.ApplyRules(Map.of("all", EVENTS + edited), false, false);
-    assertThat(new Operator(cluster).await(apply)).get().isInstanceOf(Reply.Applied.class);
+    var apply = new OperatorRequest.ApplyRules(Map.of("all", EVENTS + edited), false, false);
+    assertThat(new Operator(cluster).await(apply)).get().isInstanceOf(OperatorReply.Applied.class);
     run(60_000);
 
     world.network().healAll();

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +43,10 @@ class WrongClocksTest {
       }
       """;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  private final SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
 
   @AfterEach
   void shutDown() {
@@ -128,7 +128,7 @@ class WrongClocksTest {
         .extracting(verdict -> verdict.rule().name(), Verdict::isViolation, Verdict::suspect)
         .containsExactly(tuple("renewed", false, true), tuple("settled", true, false));
     ControllerStatus status =
-        (ControllerStatus) new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
+        (ControllerStatus) new Operator(cluster).await(new OperatorRequest.GetStatus()).orElseThrow();
     assertThat(status.waits()).singleElement().asString().contains("599 s ahead of");
   }
 
@@ -138,7 +138,7 @@ class WrongClocksTest {
     Application leases = connect("lease");
     setWallClocks(0);
     String edited = RULES.replace("at due fail", "after 1s fail");
-    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("all", edited), true, false));
+    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", edited), true, false));
     run(5);
     leases.emit("lease", Map.of("id", "a", "ends_ms", 1L));
     run(10);

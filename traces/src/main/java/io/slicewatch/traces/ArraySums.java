@@ -41,7 +41,7 @@ final class ArraySums {
     if (total.toBigInteger().bitLength() >= Long.SIZE
         || (places > 0 && !Values.isDecimal(total.longValue()))) {
       throw new TraceException(
-          1, name + path, "adds up to more than fits " + FieldValues.typeName(places));
+          1, name + path, "adds up to more than fits " + ValueParser.typeName(places));
     }
     return total.longValue();
   }
@@ -85,11 +85,11 @@ final class ArraySums {
 
   private static BigDecimal number(JsonNode value, String where, int places) {
     String text = value.isValueNode() ? value.asString().strip() : "";
-    if (!FieldValues.NUMBER.matcher(text).matches()
+    if (!ValueParser.NUMBER.matcher(text).matches()
         || new BigDecimal(text).stripTrailingZeros().scale() > places) {
       String wanted = places == 0 ? "a whole number" : "a number with up to 6 places";
       throw new TraceException(
-          1, where, "is not " + wanted + ", and is added to " + FieldValues.typeName(places));
+          1, where, "is not " + wanted + ", and is added to " + ValueParser.typeName(places));
     }
     return new BigDecimal(text);
   }

@@ -46,8 +46,8 @@ public final class Declarations {
   /** By type. Null unless some type of its spelling has a condition. */
   final @Nullable Selector[] selectors;
 
-  private final boolean[] decided = new boolean[Meaning.values().length];
-  private final int[] memberByMeaning = new int[Meaning.values().length];
+  private final boolean[] decided = new boolean[MemberMeaning.values().length];
+  private final int[] memberByMeaning = new int[MemberMeaning.values().length];
   private final BitSet fields = new BitSet();
   private final BitSet keys = new BitSet();
   private final List<TypeReading> readings;
@@ -90,7 +90,7 @@ public final class Declarations {
     this.event = members.add(options.eventColumn());
     this.time = members.add(options.timeColumn());
     this.trace = members.add("trace");
-    for (Meaning meaning : Meaning.values()) {
+    for (MemberMeaning meaning : MemberMeaning.values()) {
       String given = options.columnFor(meaning);
       decided[meaning.ordinal()] = given != null;
       memberByMeaning[meaning.ordinal()] =
@@ -220,12 +220,12 @@ public final class Declarations {
   }
 
   /** Whether an option says which member has a meaning, or that none has. */
-  boolean isDecided(Meaning meaning) {
+  boolean isDecided(MemberMeaning meaning) {
     return decided[meaning.ordinal()];
   }
 
   /** The name that an option gives, or {@link #NONE} if it declines, or else the usual one. */
-  int memberFor(Meaning meaning) {
+  int memberFor(MemberMeaning meaning) {
     return memberByMeaning[meaning.ordinal()];
   }
 }

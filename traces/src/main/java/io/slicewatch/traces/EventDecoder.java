@@ -43,7 +43,7 @@ final class EventDecoder {
 
   private final Declarations declared;
   private final Sources sources;
-  private final Times times;
+  private final TimeParser times;
 
   /** True for a file, and false for a post or a relayed record. */
   final boolean needsTime;
@@ -57,7 +57,7 @@ final class EventDecoder {
     this.untimedNs = declared.untimedNs;
     this.sources = sources;
     this.ignored = ignored;
-    this.times = new Times(declared.options());
+    this.times = new TimeParser(declared.options());
     this.needsTime = needsTime;
     this.checksKeys = !declared.options().exactKeys();
   }
@@ -72,9 +72,9 @@ final class EventDecoder {
     int offset = events.reserve();
     int event = events.size;
     int name = required(declared.event, "--event-column");
-    int source = memberThatMeans(Meaning.SOURCE);
-    int after = memberThatMeans(Meaning.AFTER);
-    int lost = memberThatMeans(Meaning.LOST);
+    int source = memberThatMeans(MemberMeaning.SOURCE);
+    int after = memberThatMeans(MemberMeaning.AFTER);
+    int lost = memberThatMeans(MemberMeaning.LOST);
     if (line.kind(name) != Kind.STRING && line.kind(name) != Kind.CELL) {
       throw line.wrong(name, "but an event's type is a string");
     }
@@ -88,11 +88,11 @@ final class EventDecoder {
     events.tagGivers[event] = tag.giver();
     events.sourceless[event] = false;
     events.sources[event] = source(source);
-    events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
+    events.lost[event] = asDropped || (line.hasValue(lost) && ValueParser.bool(line, lost));
     events.sequels[event] = false;
     if (type == Events.UNDECLARED) {
       if (!Utf8.isValid(line.bytes, line.starts[name], line.ends[name] - line.starts[name])) {
-        throw line.wrong(name, FieldValues.NOT_UTF8);
+        throw line.wrong(name, ValueParser.NOT_UTF8);
       }
       ignored.event(line, name, declared);
     } else if (declared.selectors[type] != null) {
@@ -169,13 +169,13 @@ final class EventDecoder {
    * The line's member that has a meaning, or {@link Members#ABSENT}. Other formats use the same
    * names for other things: a CloudEvent's source is a whole service, and a changed row is "after".
    */
-  private int memberThatMeans(Meaning meaning) {
+  private int memberThatMeans(MemberMeaning meaning) {
     int id = declared.memberFor(meaning);
     if (declared.isDecided(meaning)) {
       return line.find(id);
     }
     int member = line.kind(0) == Kind.CELL ? Members.ABSENT : line.find(id);
-    if (!line.hasValue(member) || (line.kind(member) == Kind.OBJECT && meaning != Meaning.LOST)) {
+    if (!line.hasValue(member) || (line.kind(member) == Kind.OBJECT && meaning != MemberMeaning.LOST)) {
       return Members.ABSENT;
     } else if (line.find(declared.specVersion) != Members.ABSENT) {
       ignored.inCloudEvents.add(meaning);
@@ -290,11 +290,11 @@ final class EventDecoder {
     }
     int start = line.starts[member];
     int length = line.ends[member] - start;
-    if (!FieldValues.isWord(line.kind(member)) || length > Protocol.MAX_NAME_BYTES) {
+    if (!ValueParser.isWord(line.kind(member)) || length > Protocol.MAX_NAME_BYTES) {
       throw line.wrong(member, "but a source is a string of up to 512 bytes");
     }
     if (!Utf8.isValid(line.bytes, start, length)) {
-      throw line.wrong(member, FieldValues.NOT_UTF8);
+      throw line.wrong(member, ValueParser.NOT_UTF8);
     }
     return sources.intern(line.bytes, start, length, 0);
   }
@@ -341,11 +341,11 @@ final class EventDecoder {
       if (!given && !emptyText) {
         throw missing(ids[field], member, "; '" + layout.spelling + "' declares it");
       }
-      int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
+      int room = line.ends[member] - line.starts[member] + ValueParser.MAX_GROWTH;
       byte[] target = events.bytesUpTo(offset + room);
       String sumPath = layout.sumPaths[field];
       if (sumPath == null) {
-        offset = FieldValues.encode(types[field], line, member, target, offset);
+        offset = ValueParser.encode(types[field], line, member, target, offset);
       } else {
         int places = types[field] == FieldType.INT ? 0 : Values.DECIMAL_PLACES;
         offset = Varints.writeSigned(ArraySums.sum(line, member, sumPath, places), target, offset);

@@ -16,12 +16,12 @@ public final class Ignored {
   long unselected;
 
   /** The meanings whose usual names CloudEvents had, which were taken as data. */
-  final Set<Meaning> inCloudEvents = EnumSet.noneOf(Meaning.class);
+  final Set<MemberMeaning> inCloudEvents = EnumSet.noneOf(MemberMeaning.class);
 
   private long events;
   private final boolean guesses;
   private final NameTable names = new NameTable();
-  private final List<Guess> types = new ArrayList<>();
+  private final List<GuessedFields> types = new ArrayList<>();
 
   Ignored(boolean guesses) {
     this.guesses = guesses;
@@ -48,7 +48,7 @@ public final class Ignored {
     }
     int id = names.add(name);
     if (id == types.size()) {
-      types.add(new Guess());
+      types.add(new GuessedFields());
     }
     return id;
   }
@@ -100,7 +100,7 @@ public final class Ignored {
   public List<EventSchema> guessedSchemas() {
     List<EventSchema> schemas = new ArrayList<>();
     for (int id = 0; id < types.size(); id++) {
-      if (Guess.isName(names.name(id))) {
+      if (GuessedFields.isName(names.name(id))) {
         schemas.add(new EventSchema(names.name(id), types.get(id).fields()));
       }
     }

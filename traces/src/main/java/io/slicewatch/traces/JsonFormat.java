@@ -8,7 +8,7 @@ final class JsonFormat implements Format {
 
   /** Decides from the start of the input, whose first character is at {@code first}. */
   JsonFormat(byte[] bytes, int first, int length) {
-    int next = FieldValues.skipSpaces(bytes, first + 1, length);
+    int next = ValueParser.skipSpaces(bytes, first + 1, length);
     this.isArray = bytes[first] == '[';
     this.oneLineEach = !isArray && !(next < length && (bytes[next] == '\n' || bytes[next] == '\r'));
   }

@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
 import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Condition;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class Selector {
   Selector(List<EventDeclaration> wantedBy, NameTable members) {
     for (EventDeclaration event : wantedBy) {
       List<Test> tests = new ArrayList<>();
-      for (Expr part : Handover.conditions(event.condition())) {
+      for (Expr part : HandoverSteps.conditions(event.condition())) {
         EventDeclaration read = event.readBy(part);
         tests.add(new Test(new FieldLayout(read, members), new Condition(part, read)));
       }

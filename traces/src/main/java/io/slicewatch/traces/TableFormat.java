@@ -58,7 +58,7 @@ final class TableFormat implements Format {
       nameOffsets[column + 1] = joined.size();
     }
     this.names = joined.toByteArray();
-    for (Meaning meaning : Meaning.values()) {
+    for (MemberMeaning meaning : MemberMeaning.values()) {
       checkOptional(header, meaning);
     }
   }
@@ -69,7 +69,7 @@ final class TableFormat implements Format {
   }
 
   /** An option must name a column that exists, and a column that has none is only data. */
-  private void checkOptional(List<String> header, Meaning meaning) {
+  private void checkOptional(List<String> header, MemberMeaning meaning) {
     int id = declared.memberFor(meaning);
     if (declared.isDecided(meaning)) {
       if (id != Declarations.NONE && Arrays.stream(ids).noneMatch(column -> column == id)) {
@@ -246,7 +246,7 @@ final class TableFormat implements Format {
 
     /** Reads a cell up to the separator or line break after it, and says if it was in quotes. */
     private boolean cell() {
-      at = FieldValues.skipSpaces(bytes, at, end);
+      at = ValueParser.skipSpaces(bytes, at, end);
       if (bytes[at] == '"') {
         quotedCell();
         return true;
@@ -273,7 +273,7 @@ final class TableFormat implements Format {
       if (at >= end) {
         throw new TraceException("a quoted cell does not end");
       }
-      at = FieldValues.skipSpaces(bytes, at + 1, end);
+      at = ValueParser.skipSpaces(bytes, at + 1, end);
       if (bytes[at] != separator && !endsLine(bytes[at])) {
         throw new TraceException(
             "a quoted cell has text after it: write a quote inside it as \"\"");

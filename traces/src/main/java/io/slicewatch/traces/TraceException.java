@@ -33,7 +33,7 @@ public final class TraceException extends RuntimeException {
   }
 
   /** A member of someone else's JSON has the name that has a meaning in Slicewatch's own. */
-  static TraceException undecided(Meaning meaning) {
+  static TraceException undecided(MemberMeaning meaning) {
     String problem =
         "may be ordinary data. %s, and otherwise %s %s"
             .formatted(meaning.advice(meaning.usualName), meaning.option(), TraceOptions.NO_COLUMN);

@@ -24,7 +24,7 @@ public record TraceOptions(
     @Nullable String sourceColumn,
     @Nullable String afterColumn,
     @Nullable String lostColumn,
-    Times.@Nullable Unit timeUnit,
+    TimeParser.@Nullable Unit timeUnit,
     @Nullable ZoneId zone,
     boolean exactKeys,
     @Nullable Boolean keepsOrder,
@@ -41,7 +41,7 @@ public record TraceOptions(
       String eventColumn,
       String timeColumn,
       @Nullable String sourceColumn,
-      Times.@Nullable Unit timeUnit,
+      TimeParser.@Nullable Unit timeUnit,
       @Nullable ZoneId zone) {
     this(eventColumn, timeColumn, sourceColumn, null, null, timeUnit, zone, false, null);
   }
@@ -53,7 +53,7 @@ public record TraceOptions(
       @Nullable String sourceColumn,
       @Nullable String afterColumn,
       @Nullable String lostColumn,
-      Times.@Nullable Unit timeUnit,
+      TimeParser.@Nullable Unit timeUnit,
       @Nullable ZoneId zone,
       boolean exactKeys,
       @Nullable Boolean keepsOrder) {
@@ -76,7 +76,7 @@ public record TraceOptions(
     return eventsIn != null || Boolean.TRUE.equals(isDebezium);
   }
 
-  @Nullable String columnFor(Meaning meaning) {
+  @Nullable String columnFor(MemberMeaning meaning) {
     return switch (meaning) {
       case SOURCE -> sourceColumn;
       case AFTER -> afterColumn;

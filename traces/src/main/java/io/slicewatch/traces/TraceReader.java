@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * its events are handed on. Only the {@link Turns turn} is in file order. It is where a line gets
  * its effective time, which depends on its source's line before, and it costs a few nanoseconds a
  * line. Errors wait for their turn too, so the one that is reported is always the first in the
- * file. A file that is {@linkplain FallingLines newest first} is handed on as if it were reversed.
+ * file. A file that is {@linkplain NewestFirstLines newest first} is handed on as if it were reversed.
  */
 public final class TraceReader {
   /** Small enough for a piece and what is made from it to stay in a core's own cache. */
@@ -107,7 +107,7 @@ public final class TraceReader {
    * @throws TraceException at the first line that is wrong
    */
   public TraceSummary read(Resources resources, Sink sink) {
-    try (FallingLines falling = new FallingLines(declared.options(), resources)) {
+    try (NewestFirstLines falling = new NewestFirstLines(declared.options(), resources)) {
       readAll(resources.threads(), new InOrder(sink, falling));
       tableKeys.checkAllSeen();
       return new TraceSummary(
@@ -131,7 +131,7 @@ public final class TraceReader {
     boolean isLarge = pieces.hasMore() && !unreadable;
     sink.start(first == null ? new Events() : first.events, isLarge);
     inOrder.ofHeldLines = sink.newConsumer();
-    Workers others = new Workers();
+    ParallelTasks others = new ParallelTasks();
     for (int i = 1; isLarge && i < threads; i++) {
       Consumer<Events> consumer = sink.newConsumer();
       others.start("trace-reader-" + i, () -> new Worker(turns).run(null, consumer));
@@ -149,7 +149,7 @@ public final class TraceReader {
     if (pieces.format() instanceof TableFormat table) {
       notes.addAll(table.notes());
     }
-    for (Meaning meaning : ignored.inCloudEvents) {
+    for (MemberMeaning meaning : ignored.inCloudEvents) {
       String name = meaning.usualName;
       notes.add("took the CloudEvents' '" + name + "' as data. " + meaning.advice(name));
     }
@@ -193,10 +193,10 @@ public final class TraceReader {
   /** The step that is in file order. */
   private final class InOrder {
     final Sink sink;
-    final FallingLines falling;
+    final NewestFirstLines falling;
     @Nullable Consumer<Events> ofHeldLines;
 
-    InOrder(Sink sink, FallingLines falling) {
+    InOrder(Sink sink, NewestFirstLines falling) {
       this.sink = sink;
       this.falling = falling;
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Shares a whole trace out among ranges of positions, and then plays each range's part in the
  * trace's order.
  *
- * <p>It is the cluster's own router and inbox, with a {@link Pile} between them, since the last
+ * <p>It is the cluster's own router and inbox, with a {@link BatchPile} between them, since the last
  * line of a file may be its earliest. Once all is read, the start of the earliest batch left in a
  * pile is a frontier. So a trace that is nearly in order streams through the inbox, and only one
  * that is not makes it write sorted runs to disk and merge them.
@@ -39,14 +39,14 @@ public final class TraceSorter implements AutoCloseable {
 
   private final class Part {
     final FileSpill spill;
-    final Pile pile;
+    final BatchPile pile;
 
     /** It keeps the arrays of its largest sort, so it is dropped once the part has been played. */
     @Nullable Inbox inbox;
 
     Part(FileSpill spill, AtomicLong pileBytes) {
       this.spill = spill;
-      this.pile = new Pile(spill, pileBytes);
+      this.pile = new BatchPile(spill, pileBytes);
     }
 
     Inbox inbox() {
@@ -178,7 +178,7 @@ public final class TraceSorter implements AutoCloseable {
         progress.accept(program.rules().isEmpty() ? frontierNs : sink.cutNs(0));
       }
       if (part.inbox().isDamaged()) {
-        throw Pile.damaged();
+        throw BatchPile.damaged();
       }
     } while (!part.pile.isEmpty());
     part.inbox = null;

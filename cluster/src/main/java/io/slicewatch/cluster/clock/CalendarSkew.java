@@ -27,7 +27,7 @@ public final class CalendarSkew {
    * Says what an operator can do about a skew that will not go by itself, and is otherwise empty.
    */
   public static String remedy(ClusterClock clock) {
-    return Lean.mends(clock.calendarSkewNs(), clock.longestDurationNs())
+    return SkewCorrection.mends(clock.calendarSkewNs(), clock.longestDurationNs())
         ? ""
         : "set the wall clocks if they are wrong, or else reset cluster time as docs/operations.md says";
   }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapTrial}. No wall clock is believed: time has only a slow {@link
- * Lean} towards their median.
+ * jumped, there is a {@link LeapCheck}. No wall clock is believed: time has only a slow {@link
+ * SkewCorrection} towards their median.
  */
 public final class ClockKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ClockKeeper.class);
@@ -61,9 +61,9 @@ public final class ClockKeeper {
   private ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
-  private final LeapTrial trial;
-  private final Lean lean;
-  private final LoneClock lone;
+  private final LeapCheck leapCheck;
+  private final SkewCorrection correction;
+  private final UnconfirmedClock lone;
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
   private int upsets;
@@ -86,10 +86,10 @@ public final class ClockKeeper {
     this.self = self;
     this.upsets = clock.upsets();
     this.upsetAtNs = nowNs;
-    this.trial = new LeapTrial(clock);
+    this.leapCheck = new LeapCheck(clock);
     this.election = new ClockElection(self, nowNs);
-    this.lone = new LoneClock(clock);
-    this.lean = new Lean(nowNs);
+    this.lone = new UnconfirmedClock(clock);
+    this.correction = new SkewCorrection(nowNs);
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
     clock.noticeStopAnew();
@@ -109,7 +109,7 @@ public final class ClockKeeper {
     }
     if (node != self) {
       rates.record(node, trip);
-      goBack(trial.hear(node, vote, trip), nowNs);
+      goBack(leapCheck.hear(node, vote, trip), nowNs);
     }
     election.count(node, vote, notBeforeNs, nowNs);
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
@@ -253,7 +253,7 @@ public final class ClockKeeper {
       clock.confirm(probe.earliestNs());
     }
     if (vote == null
-        ? trial.isOpen(nowNs)
+        ? leapCheck.isOpen(nowNs)
         : lone.holdsBack(node, machineOf(node, map), probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
     }
@@ -273,7 +273,7 @@ public final class ClockKeeper {
         probe.sentNs(),
         clock.nowNs() - slewingNs,
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
-        lean.errorNs(),
+        correction.errorNs(),
         clock.calendarSkewNs(),
         clock.guess());
   }
@@ -323,12 +323,12 @@ public final class ClockKeeper {
     forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
-    long leanNs = lean.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
-    clock.setLeanError(lean.errorNs());
+    long leanNs = correction.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
+    clock.setLeanError(correction.errorNs());
     if (leanNs != 0) {
       clock.aimAt(clock.targetOffsetNs() + leanNs);
     }
-    if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
+    if (!leapCheck.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }
   }

@@ -41,7 +41,7 @@ public final class ClockMemory {
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
-      @Nullable Guess guess) {}
+      @Nullable TimeGuess guess) {}
 
   private final Context context;
   private final SlewedClock clock;
@@ -72,7 +72,7 @@ public final class ClockMemory {
               saved = found.isEmpty() ? null : found.getFirst();
               if (saved != null) {
                 clock.remember(
-                    saved.clusterNs, Objects.requireNonNullElse(saved.guess, Guess.NONE));
+                    saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
               }
               done.run();
             });
@@ -144,7 +144,7 @@ public final class ClockMemory {
   }
 
   private ClockVote voteFromMemory() {
-    Guess guess = clock.guess();
+    TimeGuess guess = clock.guess();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
     Optional<Witness> uptime = byUptime();
     long wallNs = context.wallNs();

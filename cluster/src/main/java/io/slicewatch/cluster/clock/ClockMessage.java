@@ -32,7 +32,7 @@ public sealed interface ClockMessage extends Message {
   /**
    * Answers a probe, whose first two fields it repeats.
    *
-   * @param leanErrorNs what stamps must add to their bounds for a {@link Lean}
+   * @param leanErrorNs what stamps must add to their bounds for a {@link SkewCorrection}
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
    */
   record Reading(
@@ -42,6 +42,6 @@ public sealed interface ClockMessage extends Message {
       long errorNs,
       long leanErrorNs,
       long calendarSkewNs,
-      Guess guess)
+      TimeGuess guess)
       implements ClockMessage {}
 }

@@ -18,11 +18,11 @@ public record ClockVote(
     long measuredErrorNs,
     long floorNs,
     long wallNs,
-    Guess guess,
+    TimeGuess guess,
     long witnessedNs,
     boolean isBehindWitness) {
   /** Makes the vote of a node whose clock is not set. */
-  ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, Guess guess) {
+  ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, TimeGuess guess) {
     this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false);
   }
 

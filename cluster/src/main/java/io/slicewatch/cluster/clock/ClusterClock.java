@@ -53,8 +53,8 @@ public interface ClusterClock {
    * When the cluster last went on after an outage or a jump whose length no clock could tell. Any
    * duration that spans it may be wrong.
    */
-  default Guess guess() {
-    return Guess.NONE;
+  default TimeGuess guess() {
+    return TimeGuess.NONE;
   }
 
   /** A time that the cluster reached with no guess after a given one. It may be 0. */

@@ -83,7 +83,7 @@ public final class SlewedClock implements ClusterClock {
   private volatile NavigableMap<Long, Long> longestByUntilNs =
       new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
 
-  private Guess guess = Guess.NONE;
+  private TimeGuess guess = TimeGuess.NONE;
   private long rememberedNs;
   private long rememberedGuessNs;
 
@@ -212,7 +212,7 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
-  public synchronized Guess guess() {
+  public synchronized TimeGuess guess() {
     return guess;
   }
 
@@ -224,13 +224,13 @@ public final class SlewedClock implements ClusterClock {
   }
 
   /** Takes the time, and the last guess, that an earlier process had got to. */
-  synchronized void remember(long timeNs, Guess last) {
+  synchronized void remember(long timeNs, TimeGuess last) {
     rememberedNs = timeNs;
     rememberedGuessNs = last.atNs();
     noteGuess(last);
   }
 
-  synchronized void noteGuess(Guess heard) {
+  synchronized void noteGuess(TimeGuess heard) {
     guess = heard.atNs() > guess.atNs() ? heard : guess;
   }
 

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Loads;
-import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
@@ -50,7 +50,7 @@ final class Changes {
    *
    * @param drained versions to {@link #retire}, for which a run of edits may leave no other turn
    */
-  static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request, Set<Integer> drained) {
+  static ClusterMap changeRules(ClusterMap map, OperatorRequest.ChangeRules request, Set<Integer> drained) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());
@@ -197,7 +197,7 @@ final class Changes {
     }
     Set<String> types = new TreeSet<>();
     pasts.values().forEach(each -> types.addAll(each.types()));
-    Plan plan = new Plan(map, loads);
+    MovePlan plan = new MovePlan(map, loads);
     for (int i = 0; i < map.control().newLanes(); i++) {
       plan.addLog(plan.map().lanes().size(), change.effectiveNs());
     }

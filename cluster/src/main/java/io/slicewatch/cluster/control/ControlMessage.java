@@ -101,7 +101,7 @@ public sealed interface ControlMessage extends Message {
   /**
    * A controller has taken an operator's word for its disk. It tells the asker and its own agent.
    */
-  record Vouched(Request.Vouch word) implements ControlMessage {}
+  record Vouched(OperatorRequest.Vouch word) implements ControlMessage {}
 
   /**
    * Lets the leader tell how long a heartbeat was on its way.

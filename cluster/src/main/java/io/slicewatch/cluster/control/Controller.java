@@ -6,7 +6,7 @@ import io.slicewatch.cluster.control.ControlMessage.Learned;
 import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.ControlMessage.Stored;
 import io.slicewatch.cluster.control.consensus.Consensus;
-import io.slicewatch.cluster.control.consensus.Impasse;
+import io.slicewatch.cluster.control.consensus.MissingQuorum;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
@@ -59,11 +59,11 @@ public final class Controller implements Actor, Consensus.Listener {
         remember(map);
         consensus.learn(map);
       }
-      case Request.GetStatus _ ->
-          consensus.diagnose(impasse -> context.send(from, status(impasse)));
-      case Request.OverrideVoters(List<Integer> gone) ->
-          consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
-      case Request.Vouch word -> {
+      case OperatorRequest.GetStatus _ ->
+          consensus.diagnose(missingQuorum -> context.send(from, status(missingQuorum)));
+      case OperatorRequest.OverrideVoters(List<Integer> gone) ->
+          consensus.override(gone, missingQuorum -> context.send(from, overridden(missingQuorum, gone)));
+      case OperatorRequest.Vouch word -> {
         consensus.vouch(word.restored());
         Stream.of(from, Address.agent(context.self().node()))
             .distinct()
@@ -129,24 +129,24 @@ public final class Controller implements Actor, Consensus.Listener {
     return new Redirect(consensus.leader(), voters);
   }
 
-  private ControllerStatus status(Impasse impasse) {
-    return ControllerStatus.leaderless(consensus.term(), List.of(Waits.of(impasse)));
+  private ControllerStatus status(MissingQuorum missingQuorum) {
+    return ControllerStatus.leaderless(consensus.term(), List.of(ControllerWaits.of(missingQuorum)));
   }
 
-  private static Reply overridden(@Nullable Impasse impasse, List<Integer> gone) {
-    if (impasse == null) {
-      return new Reply.Refused("this node is still learning who the voters are", true);
+  private static OperatorReply overridden(@Nullable MissingQuorum missingQuorum, List<Integer> gone) {
+    if (missingQuorum == null) {
+      return new OperatorReply.Refused("this node is still learning who the voters are", true);
     }
-    if (impasse.endsWithout(gone)) {
-      return new Reply.Done(
-          "the controller starts again without " + Waits.nodes(impasse.missing()));
+    if (missingQuorum.endsWithout(gone)) {
+      return new OperatorReply.Done(
+          "the controller starts again without " + ControllerWaits.nodes(missingQuorum.missing()));
     }
     String why =
-        impasse.needsOperator()
+        missingQuorum.needsOperator()
             ? "there is no answer from "
-                + Waits.nodes(impasse.missing())
+                + ControllerWaits.nodes(missingQuorum.missing())
                 + ", and all must be named"
             : "the controller has enough voters";
-    return new Reply.Refused("nothing was overridden: " + why, false);
+    return new OperatorReply.Refused("nothing was overridden: " + why, false);
   }
 }

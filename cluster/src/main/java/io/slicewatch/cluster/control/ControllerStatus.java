@@ -20,7 +20,7 @@ public record ControllerStatus(
     List<NodeLoad> nodes,
     List<String> moves,
     long clockErrorNs)
-    implements Reply {
+    implements OperatorReply {
 
   public static final int NO_LEADER = -1;
 

@@ -5,7 +5,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Member.Fitness;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -83,15 +83,15 @@ final class FitnessReview {
 
   /** A slow leader gives the first seat, and so the lead, to another once its logs have left. */
   static ClusterMap giveWay(ClusterMap map, int leader) {
-    List<Seat> seats = map.control().seats();
+    List<VoterSeat> seats = map.control().seats();
     if (!isSlow(map, leader) || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
       return map;
     }
     return seats.stream()
         .filter(seat -> map.isUp(seat.node()) && !isSlow(map, seat.node()))
         .findFirst()
-        .map(heir ->
-            map.withSeats(Stream.concat(Stream.of(heir), seats.stream()).distinct().toList()))
+        .map(successor ->
+            map.withSeats(Stream.concat(Stream.of(successor), seats.stream()).distinct().toList()))
         .orElse(map);
   }
 

@@ -42,11 +42,11 @@ final class Leader {
   private final Consensus consensus;
   private final SlewedClock clock;
   private final long token;
-  private final Draft draft;
+  private final MapDraft draft;
   private final MapFeed feed;
   private final ClockKeeper keeper;
   private final Liveness liveness;
-  private final Checkpoints checkpoints = new Checkpoints();
+  private final LaneTrimmer checkpoints = new LaneTrimmer();
   private final LoadHistory history = new LoadHistory();
   private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
@@ -63,7 +63,7 @@ final class Leader {
     this.consensus = consensus;
     this.clock = clock;
     this.token = context.random().nextLong();
-    this.draft = new Draft(context, consensus, map);
+    this.draft = new MapDraft(context, consensus, map);
     this.feed = new MapFeed(context, map, consensus::lapsedNs);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());

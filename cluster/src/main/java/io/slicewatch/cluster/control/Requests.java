@@ -6,7 +6,7 @@ import io.slicewatch.cluster.control.ControlMessage.Parcel;
 import io.slicewatch.cluster.control.ControllerStatus.NodeLoad;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.LostDisks;
-import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Shuffler;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -37,15 +37,15 @@ final class Requests {
   private static final int REMEMBERED = 1_024;
   private static final int MOST_MEMBERS = 10_000;
   private static final int MOST_VALUE_CHARS = 4 << 20;
-  private static final long PATIENCE_NS = Duration.ofSeconds(Request.PATIENCE_SECONDS).toNanos();
+  private static final long PATIENCE_NS = Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS).toNanos();
 
-  private record Waiting(Address from, long id, Request request, long sinceNs) {}
+  private record Waiting(Address from, long id, OperatorRequest request, long sinceNs) {}
 
   private final Context context;
-  private final Draft draft;
+  private final MapDraft draft;
   private final Liveness liveness;
   private final Shunning shunning;
-  private final Checkpoints checkpoints;
+  private final LaneTrimmer checkpoints;
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
@@ -56,10 +56,10 @@ final class Requests {
 
   Requests(
       Context context,
-      Draft draft,
+      MapDraft draft,
       Liveness liveness,
       Shunning shunning,
-      Checkpoints checkpoints,
+      LaneTrimmer checkpoints,
       LoadHistory history,
       Changes changes,
       Upkeep upkeep) {
@@ -79,8 +79,8 @@ final class Requests {
       if (answer != null) {
         context.send(from, answer);
       }
-    } else if (forward.request().open() instanceof Request request) {
-      if (request instanceof Request.GetStatus) {
+    } else if (forward.request().open() instanceof OperatorRequest request) {
+      if (request instanceof OperatorRequest.GetStatus) {
         context.send(from, new Answer(forward.id(), -1, Parcel.of(status(term))));
       } else if (waiting.size() < REMEMBERED) {
         taken.put(forward.id(), null);
@@ -98,7 +98,7 @@ final class Requests {
   }
 
   private boolean finish(Waiting each) {
-    Reply reply = carryOut(each.request, draft.map());
+    OperatorReply reply = carryOut(each.request, draft.map());
     if (reply == null) {
       return false;
     }
@@ -111,26 +111,26 @@ final class Requests {
   }
 
   /** Gives null if the request has to wait. */
-  private @Nullable Reply carryOut(Request request, ClusterMap map) {
+  private @Nullable OperatorReply carryOut(OperatorRequest request, ClusterMap map) {
     return switch (request) {
-      case Request.Join join -> join(map, join);
-      case Request.ChangeRules rules -> changeRules(map, rules);
-      case Request.SuspendRules rules -> Changes.isPending(map) ? null : suspend(map, rules);
-      case Request.FinalizeUpgrade _ ->
+      case OperatorRequest.Join join -> join(map, join);
+      case OperatorRequest.ChangeRules rules -> changeRules(map, rules);
+      case OperatorRequest.SuspendRules rules -> Changes.isPending(map) ? null : suspend(map, rules);
+      case OperatorRequest.FinalizeUpgrade _ ->
           Changes.isPending(map) || !liveness.hasListened() ? null : finalizeUpgrade(map);
-      case Request.Drain drain -> drain(map, drain);
-      case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
-      case Request.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
-      case Request.Succeed restore -> succeed(map, restore);
-      case Request.SetValue set -> setValue(map, set);
-      case Request.CatchUp _ -> new Reply.Done("the node is up to date");
-      case Request.Shuffle shuffle -> shuffle(map, shuffle);
+      case OperatorRequest.Drain drain -> drain(map, drain);
+      case OperatorRequest.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
+      case OperatorRequest.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
+      case OperatorRequest.Succeed restore -> succeed(map, restore);
+      case OperatorRequest.SetValue set -> setValue(map, set);
+      case OperatorRequest.CatchUp _ -> new OperatorReply.Done("the node is up to date");
+      case OperatorRequest.Shuffle shuffle -> shuffle(map, shuffle);
       default -> refuse("the leader does not take this request");
     };
   }
 
-  private Reply join(ClusterMap map, Request.Join join) {
-    Reply.Joined known = Reply.Joined.at(join.endpoint(), map);
+  private OperatorReply join(ClusterMap map, OperatorRequest.Join join) {
+    OperatorReply.Joined known = OperatorReply.Joined.at(join.endpoint(), map);
     if (known != null) {
       return known;
     }
@@ -147,22 +147,22 @@ final class Requests {
     return join(draft.map(), join);
   }
 
-  private @Nullable Reply changeRules(ClusterMap map, Request.ChangeRules rules) {
+  private @Nullable OperatorReply changeRules(ClusterMap map, OperatorRequest.ChangeRules rules) {
     if (Changes.isPending(map)) {
       return null;
     }
     Change change = Changes.lastOfRules(map);
     if (change.ruleFiles().equals(rules.ruleFiles())) {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
-      return new Reply.InForce(change.number(), change.effectiveNs(), past);
+      return new OperatorReply.InForce(change.number(), change.effectiveNs(), past);
     } else if (change.number() > rules.after()) {
-      return new Reply.Overtaken();
+      return new OperatorReply.Overtaken();
     }
     draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
     return changeRules(draft.map(), rules);
   }
 
-  private @Nullable Reply suspend(ClusterMap map, Request.SuspendRules request) {
+  private @Nullable OperatorReply suspend(ClusterMap map, OperatorRequest.SuspendRules request) {
     String asker = request.author().team().isEmpty() ? "an operator" : "its team";
     ClusterMap next =
         Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
@@ -175,15 +175,15 @@ final class Requests {
     String state = request.resume() ? "running: " : "suspended: ";
     return Changes.isPending(next)
         ? null
-        : new Reply.Done(state + String.join(", ", request.rules()));
+        : new OperatorReply.Done(state + String.join(", ", request.rules()));
   }
 
   /** A node that is not heard may be on its way back to the older release. */
-  private @Nullable Reply finalizeUpgrade(ClusterMap map) {
+  private @Nullable OperatorReply finalizeUpgrade(ClusterMap map) {
     int level =
         map.members().stream().mapToInt(node -> node.abilities().level()).max().orElseThrow();
     if (level <= map.level()) {
-      return new Reply.Done(
+      return new OperatorReply.Done(
           "the cluster is at level " + map.level() + ", the highest that its nodes support");
     }
     List<Integer> ids = map.members().stream().map(Member::id).toList();
@@ -194,16 +194,16 @@ final class Requests {
             .map(Member::id)
             .toList();
     if (!silent.isEmpty()) {
-      return refuse("nothing was finalized: first start or drain " + Waits.nodes(silent));
+      return refuse("nothing was finalized: first start or drain " + ControllerWaits.nodes(silent));
     } else if (!older.isEmpty()) {
-      return refuse("nothing was finalized: first upgrade " + Waits.nodes(older));
+      return refuse("nothing was finalized: first upgrade " + ControllerWaits.nodes(older));
     }
     draft.set(Changes.raiseLevel(map, level));
     return null;
   }
 
   /** All of the nodes drain or none, so that no work moves to one that is about to go too. */
-  private Reply drain(ClusterMap before, Request.Drain drain) {
+  private OperatorReply drain(ClusterMap before, OperatorRequest.Drain drain) {
     ClusterMap map = before;
     List<Integer> members = new ArrayList<>();
     for (int node : new TreeSet<>(drain.nodes())) {
@@ -216,28 +216,28 @@ final class Requests {
       }
     }
     if (members.isEmpty()) {
-      return new Reply.Done(with(drain.nodes(), " has left", " have left"));
+      return new OperatorReply.Done(with(drain.nodes(), " has left", " have left"));
     }
     if (!drain.cancel() && Upkeep.staying(map).stream().filter(Member::up).count() < 2) {
       return refuse(
-          "draining " + Waits.nodes(members) + " would leave fewer than two running nodes");
+          "draining " + ControllerWaits.nodes(members) + " would leave fewer than two running nodes");
     }
     draft.set(map);
-    return new Reply.Done(
+    return new OperatorReply.Done(
         drain.cancel()
             ? with(members, " stays", " stay")
             : with(members, " is draining", " are draining"));
   }
 
   private static String with(List<Integer> nodes, String ofOne, String ofSeveral) {
-    return Waits.nodes(nodes) + (nodes.size() == 1 ? ofOne : ofSeveral);
+    return ControllerWaits.nodes(nodes) + (nodes.size() == 1 ? ofOne : ofSeveral);
   }
 
   /**
    * A word that outlasted its occasion would cover a later restart, so only waiting logs get it.
    * Any log may lack something on a restored disk, and each copy finds that out for itself.
    */
-  private Reply vouch(ClusterMap before, Request.Vouch vouch) {
+  private OperatorReply vouch(ClusterMap before, OperatorRequest.Vouch vouch) {
     int node = vouch.node();
     Member member = before.member(node);
     if (member == null) {
@@ -266,13 +266,13 @@ final class Requests {
       }
     }
     draft.set(map);
-    return new Reply.Done(
+    return new OperatorReply.Done(
         "whatever waited for a missing node now trusts the disk of node "
             + node
             + (vouch.restored() ? ", and what that lacks is a gap" : ""));
   }
 
-  private Reply giveUp(ClusterMap before, List<Integer> nodes) {
+  private OperatorReply giveUp(ClusterMap before, List<Integer> nodes) {
     ClusterMap map = before;
     for (int node : nodes) {
       Member member = before.member(node);
@@ -283,26 +283,26 @@ final class Requests {
       }
       map = member == null ? map : map.with(member.withState(false, true));
     }
-    Plan plan = new Plan(map, history.loads());
+    MovePlan plan = new MovePlan(map, history.loads());
     if (!LostDisks.giveUp(plan, nodes)) {
       return refuse("nothing was given up: first join nodes, so that two can hold the copies");
     }
     draft.set(upkeep.accept(plan));
-    return new Reply.Done(
+    return new OperatorReply.Done(
         plan.notes().isEmpty()
-            ? "nothing is lost with " + Waits.nodes(nodes) + " alone, so this only drains"
-            : "what only " + Waits.nodes(nodes) + " held is given up, and becomes a gap");
+            ? "nothing is lost with " + ControllerWaits.nodes(nodes) + " alone, so this only drains"
+            : "what only " + ControllerWaits.nodes(nodes) + " held is given up, and becomes a gap");
   }
 
   /** With no lanes, a change of rules would be in force with no past. */
-  private Reply succeed(ClusterMap map, Request.Succeed request) {
+  private OperatorReply succeed(ClusterMap map, OperatorRequest.Succeed request) {
     Settings own = map.settings();
     Settings earlier = request.earlier();
     String restored = own.values().get(Settings.RESTORED_FROM);
     List<Map<String, String>> texts =
         map.changes().stream().map(Change::ruleFiles).filter(files -> !files.isEmpty()).toList();
     if (request.backup().equals(restored) && texts.stream().allMatch(request.ruleFiles()::equals)) {
-      return new Reply.Done("the settings have been restored already");
+      return new OperatorReply.Done("the settings have been restored already");
     } else if (restored != null) {
       return refuse("nothing was restored: this cluster was restored before, so found a new one");
     } else if (own.clusterId() == earlier.clusterId() || !texts.isEmpty()) {
@@ -319,10 +319,10 @@ final class Requests {
             new Settings(
                     own.clusterId(), earlier.sourceWaitNs(), earlier.verdictRetentionNs(), Map.of())
                 .withValues(values)));
-    return new Reply.Done("the settings are restored");
+    return new OperatorReply.Done("the settings are restored");
   }
 
-  private Reply setValue(ClusterMap map, Request.SetValue set) {
+  private OperatorReply setValue(ClusterMap map, OperatorRequest.SetValue set) {
     Settings old = map.settings();
     Map<String, String> values = new TreeMap<>(old.values());
     values.compute(set.key(), (_, _) -> set.value());
@@ -334,14 +334,14 @@ final class Requests {
       return refuse("the cluster's settings may hold " + MOST_VALUE_CHARS + " characters in all");
     }
     draft.set(map.with(old.withValues(values)));
-    return new Reply.Done(set.key() + (set.value() == null ? " is removed" : " is set"));
+    return new OperatorReply.Done(set.key() + (set.value() == null ? " is removed" : " is set"));
   }
 
-  private Reply shuffle(ClusterMap map, Request.Shuffle shuffle) {
+  private OperatorReply shuffle(ClusterMap map, OperatorRequest.Shuffle shuffle) {
     if (map.logs().isEmpty()) {
       return refuse("the cluster has nothing to move yet");
     }
-    Plan plan = new Plan(map, history.loads());
+    MovePlan plan = new MovePlan(map, history.loads());
     Shuffler shuffler = new Shuffler(plan, shuffle.choice());
     switch (shuffle.move()) {
       case SPLIT_SHARD -> shuffler.split();
@@ -351,14 +351,14 @@ final class Requests {
       case ADD_LANE -> {
         if (!Changes.isPending(map)) {
           draft.set(Changes.addLanes(map, 1));
-          return new Reply.Done("add a lane, as asked");
+          return new OperatorReply.Done("add a lane, as asked");
         }
       }
     }
     draft.set(upkeep.accept(plan));
     return plan.notes().isEmpty()
-        ? new Reply.Refused("no such move is possible now", true)
-        : new Reply.Done(plan.notes().getFirst());
+        ? new OperatorReply.Refused("no such move is possible now", true)
+        : new OperatorReply.Done(plan.notes().getFirst());
   }
 
   private ControllerStatus status(int term) {
@@ -381,19 +381,19 @@ final class Requests {
       }
     }
     List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
-    liveness.parted().stream().map(Waits::ofParted).forEach(waits::add);
+    liveness.parted().stream().map(ControllerWaits::ofParted).forEach(waits::add);
     waits.addAll(
-        Waits.of(
+        ControllerWaits.of(
             map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));
     return new ControllerStatus(
         context.self().node(), term, waits, List.copyOf(nodes.values()), upkeep.notes(), 0);
   }
 
-  private static Reply noSuchNode(int node) {
+  private static OperatorReply noSuchNode(int node) {
     return refuse("the cluster has no node " + node);
   }
 
-  private static Reply refuse(String why) {
-    return new Reply.Refused(why, false);
+  private static OperatorReply refuse(String why) {
+    return new OperatorReply.Refused(why, false);
   }
 }

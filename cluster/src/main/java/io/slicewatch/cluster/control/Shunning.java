@@ -5,7 +5,7 @@ import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,18 +86,18 @@ final class Shunning {
    * second.
    */
   ClusterMap giveWay(ClusterMap map) {
-    Seat heir =
+    VoterSeat successor =
         map.control().seats().stream()
             .filter(seat -> seat.node() != self && hearsADownNode(map, reports.get(seat.node())))
             .findFirst()
             .orElse(null);
-    roundsDeaf = heir == null || canDoWithout(map, List.of()) ? 0 : roundsDeaf + 1;
-    if (heir == null || roundsDeaf < ROUNDS_TO_BELIEVE) {
+    roundsDeaf = successor == null || canDoWithout(map, List.of()) ? 0 : roundsDeaf + 1;
+    if (successor == null || roundsDeaf < ROUNDS_TO_BELIEVE) {
       return map;
     }
     roundsDeaf = 0;
     return map.withSeats(
-        Stream.concat(Stream.of(heir), map.control().seats().stream()).distinct().toList());
+        Stream.concat(Stream.of(successor), map.control().seats().stream()).distinct().toList());
   }
 
   private boolean hearsADownNode(ClusterMap map, @Nullable Health health) {
@@ -162,7 +162,7 @@ final class Shunning {
               .filter(other -> !found.containsKey(other))
               .toList();
       if (!others.isEmpty()) {
-        found.putIfAbsent(node, "has lost its link to " + Waits.nodes(others));
+        found.putIfAbsent(node, "has lost its link to " + ControllerWaits.nodes(others));
       }
     }
     return found;

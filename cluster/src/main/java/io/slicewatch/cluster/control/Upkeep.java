@@ -1,16 +1,16 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Balancer;
-import io.slicewatch.cluster.control.balance.Heirs;
+import io.slicewatch.cluster.control.balance.BackupSpreader;
 import io.slicewatch.cluster.control.balance.LoadHistory;
-import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Upkeep {
 
   private final int self;
   private final Liveness liveness;
-  private final Checkpoints checkpoints;
+  private final LaneTrimmer checkpoints;
   private final LoadHistory history;
   private final QuotaReview quotas = new QuotaReview();
   private final ArrayDeque<String> notes = new ArrayDeque<>();
@@ -43,7 +43,7 @@ final class Upkeep {
   private int roundsOfJoining;
   private long round;
 
-  Upkeep(int self, Liveness liveness, Checkpoints checkpoints, LoadHistory history) {
+  Upkeep(int self, Liveness liveness, LaneTrimmer checkpoints, LoadHistory history) {
     this.self = self;
     this.liveness = liveness;
     this.checkpoints = checkpoints;
@@ -84,7 +84,7 @@ final class Upkeep {
     if (!history.foreseesAJump(map) || !history.lowDisks().isEmpty()) {
       return null;
     }
-    Plan plan = new Plan(map, history.loads());
+    MovePlan plan = new MovePlan(map, history.loads());
     Balancer.cutOversized(plan);
     return accept(plan);
   }
@@ -93,7 +93,7 @@ final class Upkeep {
     return List.copyOf(notes);
   }
 
-  ClusterMap accept(Plan plan) {
+  ClusterMap accept(MovePlan plan) {
     plan.notes().forEach(this::note);
     return plan.map();
   }
@@ -112,7 +112,7 @@ final class Upkeep {
         usable(map).stream()
             .filter(node -> present.contains(node.id()) || liveness.heardLately(node.id()))
             .toList();
-    List<Seat> seats = Voters.choose(eligible, present);
+    List<VoterSeat> seats = Voters.choose(eligible, present);
     long heard = seats.stream().filter(seat -> liveness.heardLately(seat.node())).count();
     boolean same = Set.copyOf(seats).equals(Set.copyOf(map.control().seats()));
     boolean shrinksUnheard = seats.size() < map.voters().size() && !liveness.hasListened();
@@ -145,9 +145,9 @@ final class Upkeep {
   }
 
   private ClusterMap placeShards(ClusterMap map) {
-    Plan plan = new Plan(map, history.loads());
+    MovePlan plan = new MovePlan(map, history.loads());
     Repair.finishMoves(plan, checkpoints::isProven);
-    Heirs.tend(plan);
+    BackupSpreader.tend(plan);
     boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
     // A new copy pins the log and needs a checkpoint of its own, so low disks allow only repairs.
     if (!repairsLeft && history.lowDisks().isEmpty() && knowsLoads()) {

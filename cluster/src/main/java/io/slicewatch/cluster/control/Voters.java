@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class Voters {
    *
    * @param present the present voters, with the one that should stay first at their head
    */
-  public static List<Seat> choose(List<Member> eligible, List<Integer> present) {
+  public static List<VoterSeat> choose(List<Member> eligible, List<Integer> present) {
     long machines = eligible.stream().map(Member::machine).distinct().count();
     int wanted = Math.min(machines >= MANY ? MANY : FEW, eligible.size());
     List<Member> chosen = new ArrayList<>();
@@ -33,6 +33,6 @@ public final class Voters {
     while (chosen.size() < wanted) {
       chosen.add(eligible.stream().filter(n -> !chosen.contains(n)).min(best).orElseThrow());
     }
-    return chosen.stream().map(node -> new Seat(node.id(), node.bootId())).toList();
+    return chosen.stream().map(node -> new VoterSeat(node.id(), node.bootId())).toList();
   }
 }

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.feed;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Condition;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.EventSchema.Field;
@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Fields match by name. A key and a text can stand for each other, and an int for a decimal or
  * for the key made of its digits. Any other difference makes the event malformed, unless the field
- * is {@linkplain EventType#isDispensable dispensable}.
+ * is {@linkplain RoutedType#isDispensable dispensable}.
  */
 public final class Conversion {
   private static final long MILLION = 1_000_000;
 
-  final EventType type;
+  final RoutedType type;
 
   /** Whether events need no rewriting: the rules' fields are the first of the source's. */
   final boolean verbatim;
@@ -49,7 +49,7 @@ public final class Conversion {
   private final @Nullable Condition condition;
   private int failedField;
 
-  public Conversion(EventSchema from, EventType type) {
+  public Conversion(EventSchema from, RoutedType type) {
     List<Field> fields = type.schema().fields();
     this.type = type;
     this.from = from;

@@ -14,7 +14,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.EventCursor;
@@ -62,7 +62,7 @@ final class EntryRouter implements LaneRecords {
   private record Declarations(FieldType[][] layouts, Plan[] plans) {}
 
   /** The first event of a type, in this block and change, that lacks a key. */
-  private record Keyless(EventType type, long changes, long sequence, long atNs, long fromNs) {}
+  private record Keyless(RoutedType type, long changes, long sequence, long atNs, long fromNs) {}
 
   private final Program program;
   private final Shared shared;
@@ -232,11 +232,11 @@ final class EntryRouter implements LaneRecords {
   }
 
   private void sample(
-      EventType type, int flags, long timeNs, int source, long sequence, byte[] bytes, int offset) {
+      RoutedType type, int flags, long timeNs, int source, long sequence, byte[] bytes, int offset) {
     if (counting && shared.sampler != null && shared.sampler.wantsNext()) {
       // Readers lie anywhere in their key's range, so any well-mixed hash stands for theirs.
       long hash = Positions.eventHash(source, sequence);
-      shared.sampler.add(Step.of(program, type, timeNs, hash, bytes, offset, flags != 0));
+      shared.sampler.add(SampledStep.of(program, type, timeNs, hash, bytes, offset, flags != 0));
     }
   }
 
@@ -245,7 +245,7 @@ final class EntryRouter implements LaneRecords {
    * else costs a notice a frame. A rule that starts inside it would miss that notice, so a change
    * starts another.
    */
-  private void addKeyless(EventType type, long sequence, long atNs, long fromNs) {
+  private void addKeyless(RoutedType type, long sequence, long atNs, long fromNs) {
     if (!type.mayApplyAt(atNs)) {
       return;
     }

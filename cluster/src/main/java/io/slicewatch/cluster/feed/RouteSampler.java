@@ -21,7 +21,7 @@ final class RouteSampler {
 
   private final Context context;
   private final int lane;
-  private final EventSample<List<Step>> sample;
+  private final EventSample<List<SampledStep>> sample;
   private long events;
   private long sinceNs;
 
@@ -38,7 +38,7 @@ final class RouteSampler {
     return sample.skip(1) == 0;
   }
 
-  void add(List<Step> steps) {
+  void add(List<SampledStep> steps) {
     sample.add(steps);
   }
 
@@ -48,7 +48,7 @@ final class RouteSampler {
     if (elapsedNs < PERIOD_NS) {
       return;
     }
-    List<List<Step>> taken =
+    List<List<SampledStep>> taken =
         sample.take(Math.clamp(EVENTS_OF_ALL_LANES / lanes, LEAST_EVENTS, MOST_EVENTS));
     long steps = taken.stream().mapToLong(List::size).sum();
     double stepsPerSecond = events * 1e9 / (double) elapsedNs * steps / Math.max(1, taken.size());
@@ -60,7 +60,7 @@ final class RouteSampler {
           taken.stream()
               .flatMap(List::stream)
               .filter(_ -> kept >= 1 || context.random().nextDouble() < kept)
-              .mapToLong(Step::first)
+              .mapToLong(SampledStep::first)
               .toArray();
       context.send(
           Address.agent(context.self().node()), new RouteSample(lane, stepsPerSecond, positions));

@@ -10,7 +10,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
@@ -86,7 +86,7 @@ public final class SliceStory implements Playback.Audience {
     @Override
     public void apply(EventBlock block, BitSet rules) {
       for (int event = 0; event < block.size(); event++) {
-        EventType type = program.type(block.type(event));
+        RoutedType type = program.type(block.type(event));
         if (block.timeNs(event) >= fromNs && isInSlice(type, block, event)) {
           listener.event(
               Verdicts.evidence(type, sources, block, event, "", ""), block.flags(event) == 0);
@@ -130,7 +130,7 @@ public final class SliceStory implements Playback.Audience {
           gap.seenBy(program.rule(0), fromNs).types(), program.rule(0).eventNames());
     }
 
-    private boolean isInSlice(EventType type, EventBlock block, int event) {
+    private boolean isInSlice(RoutedType type, EventBlock block, int event) {
       type.locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
       boolean sharesKey = keys.isEmpty();
       for (Map.Entry<String, String> key : keys.entrySet()) {

@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
  */
 final class Admission {
   /** How far the log may run ahead of what the shards have taken in, at most. */
-  private static final long SHARD_WINDOW_NS = Backlog.WINDOW_NS;
+  private static final long SHARD_WINDOW_NS = BacklogLimit.WINDOW_NS;
 
   /** After an outage the shards are far behind in time but not in work, so this much is let in. */
   private static final long STARTING_BYTES = 8L << 20;
@@ -51,7 +51,7 @@ final class Admission {
   private final Log log;
   private final LongSupplier takenNs;
   private final long termStartNs;
-  private final Backlog backlog;
+  private final BacklogLimit backlog;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
@@ -70,7 +70,7 @@ final class Admission {
     this.log = log;
     this.takenNs = takenNs;
     this.termStartNs = termStartNs;
-    this.backlog = new Backlog(termStartNs);
+    this.backlog = new BacklogLimit(termStartNs);
   }
 
   /**

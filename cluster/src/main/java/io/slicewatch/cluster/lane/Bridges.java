@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * pause has become one, so to the shards it looks as if the first source had returned.
  */
 final class Bridges {
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
   private final Supplier<Set<String>> declaredTypes;
   private final Map<String, List<Source>> pausedByName = new HashMap<>();
 
-  Bridges(Draft draft, SourceGaps gaps, Supplier<Set<String>> declaredTypes) {
+  Bridges(EntryDraft draft, SourceGaps gaps, Supplier<Set<String>> declaredTypes) {
     this.draft = draft;
     this.gaps = gaps;
     this.declaredTypes = declaredTypes;

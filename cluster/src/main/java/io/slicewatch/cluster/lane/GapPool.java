@@ -37,11 +37,11 @@ final class GapPool {
     }
   }
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final LongSupplier newId;
   private final Map<Kind, Joined> pending = new LinkedHashMap<>();
 
-  GapPool(Draft draft, LongSupplier newId) {
+  GapPool(EntryDraft draft, LongSupplier newId) {
     this.draft = draft;
     this.newId = newId;
     draft.beforeEachFrontier(this::flush);

@@ -72,7 +72,7 @@ public final class KeyClaims {
    *
    * @param hasRoom whether the lane takes new events. If not, its log must not grow by claims
    */
-  static Ruling rule(Claim claim, Draft draft, boolean hasRoom) {
+  static Ruling rule(Claim claim, EntryDraft draft, boolean hasRoom) {
     Note.Claimed first = draft.state().keyOwners().find(claim.key());
     if (first == null && hasRoom) {
       draft.note(new Note.Claimed(claim.key(), claim.source()));

@@ -16,7 +16,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.Protocol;
 import org.jspecify.annotations.Nullable;
 
-/** A lane's state machine on its log. It replays the log, and then serves as {@link Primary}. */
+/** A lane's state machine on its log. It replays the log, and then serves as {@link LanePrimary}. */
 public final class Lane implements LogOwner {
   private final Context context;
   private final NodeServices services;
@@ -26,7 +26,7 @@ public final class Lane implements LogOwner {
   private ClusterMap map;
   private LaneState committed;
   private @Nullable Resumption resumption;
-  private @Nullable Primary primary;
+  private @Nullable LanePrimary primary;
   private @Nullable KeptWriter kept;
   private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
@@ -94,7 +94,7 @@ public final class Lane implements LogOwner {
 
   private void serve(Log log, @Nullable Long resumeNs) {
     resumption = null;
-    primary = new Primary(context, services, map, lane, log, committed, resumeNs);
+    primary = new LanePrimary(context, services, map, lane, log, committed, resumeNs);
     promoteParked();
   }
 

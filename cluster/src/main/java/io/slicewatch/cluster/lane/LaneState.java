@@ -42,7 +42,7 @@ final class LaneState implements RecordSink {
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
   private final Map<Identity, Source> byIdentity = new HashMap<>();
-  private final Map<List<EventSchema>, Declarations> declarations = new LinkedHashMap<>();
+  private final Map<List<EventSchema>, DeclaredTypes> declarations = new LinkedHashMap<>();
   private final Map<String, Long> firstUseNs = new TreeMap<>();
   private final Map<String, Long> postedNs = new TreeMap<>();
 
@@ -57,7 +57,7 @@ final class LaneState implements RecordSink {
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
   private final LastTimes lastTimes = new LastTimes();
-  private Declarations passingTypes = new Declarations(List.of());
+  private DeclaredTypes passingTypes = new DeclaredTypes(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
   private KeyOwners keyOwners = new KeyOwners();
@@ -233,7 +233,7 @@ final class LaneState implements RecordSink {
     return openSources;
   }
 
-  Collection<Declarations> declarations() {
+  Collection<DeclaredTypes> declarations() {
     return declarations.values();
   }
 
@@ -374,7 +374,7 @@ final class LaneState implements RecordSink {
           nextRef = opened.ref() + 1;
         }
       }
-      case Note.Types types -> passingTypes = new Declarations(types.schemas());
+      case Note.Types types -> passingTypes = new DeclaredTypes(types.schemas());
       case Note.Passing next -> {
         SourceInfo info =
             new SourceInfo(next.name(), next.incarnation(), Posts.HOST, 0, true, List.of());
@@ -456,13 +456,13 @@ final class LaneState implements RecordSink {
     idleWeight += idleWeightOf(source);
   }
 
-  private Declarations share(List<EventSchema> schemas) {
-    Declarations shared = declarations.computeIfAbsent(schemas, Declarations::new);
+  private DeclaredTypes share(List<EventSchema> schemas) {
+    DeclaredTypes shared = declarations.computeIfAbsent(schemas, DeclaredTypes::new);
     shared.users++;
     return shared;
   }
 
-  private void release(Declarations shared) {
+  private void release(DeclaredTypes shared) {
     if (--shared.users == 0) {
       declarations.remove(shared.schemas);
     }
@@ -485,7 +485,7 @@ final class LaneState implements RecordSink {
   }
 
   private LaneHead head() {
-    Map<Declarations, Integer> indexes = new HashMap<>();
+    Map<DeclaredTypes, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
     for (Source s : byRef.values()) {

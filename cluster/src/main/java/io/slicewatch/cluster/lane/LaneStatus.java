@@ -135,7 +135,7 @@ public record LaneStatus(
     }
   }
 
-  static List<SourceStatus> describeSources(LaneState lane, Watch watch, boolean all) {
+  static List<SourceStatus> describeSources(LaneState lane, SourceWatch watch, boolean all) {
     List<SourceStatus> found = new ArrayList<>();
     for (Source source : lane.sources()) {
       State state = stateOf(source, lane.frontier(), watch);
@@ -180,7 +180,7 @@ public record LaneStatus(
     return kept;
   }
 
-  private static State stateOf(Source source, LaneFrontier frontier, Watch watch) {
+  private static State stateOf(Source source, LaneFrontier frontier, SourceWatch watch) {
     if (!source.holdsFrontier) {
       return source.phase == Note.Phase.DISMISSED ? State.DISMISSED : State.SILENT;
     }

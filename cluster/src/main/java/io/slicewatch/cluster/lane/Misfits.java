@@ -38,7 +38,7 @@ final class Misfits {
   }
 
   private final Programs programs;
-  private final Map<Declarations, Optional<Check>> known = new WeakHashMap<>();
+  private final Map<DeclaredTypes, Optional<Check>> known = new WeakHashMap<>();
   private ClusterMap map;
 
   Misfits(Programs programs, ClusterMap map) {
@@ -54,11 +54,11 @@ final class Misfits {
   }
 
   /** Gives null if all events under these declarations fit, as is usual. */
-  @Nullable Check checkOf(Declarations declared) {
+  @Nullable Check checkOf(DeclaredTypes declared) {
     return known.computeIfAbsent(declared, this::find).orElse(null);
   }
 
-  private Optional<Check> find(Declarations declared) {
+  private Optional<Check> find(DeclaredTypes declared) {
     Program program = programs.latest(map);
     Conversion[][] bySchema =
         declared.schemas.stream()

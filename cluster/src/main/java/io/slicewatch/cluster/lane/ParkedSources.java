@@ -18,10 +18,10 @@ public final class ParkedSources implements ClientListener {
 
   private final SequencedSet<Parked> waiting = new LinkedHashSet<>();
   private final Set<Parked> promoted = new LinkedHashSet<>();
-  private @Nullable Primary primary;
+  private @Nullable LanePrimary primary;
 
   /** The primary's map must name this node, since the directory is how sources are told. */
-  void promote(Primary serving) {
+  void promote(LanePrimary serving) {
     primary = serving;
     if (!waiting.isEmpty()) {
       byte[] news = serving.stay(0).encode();
@@ -63,7 +63,7 @@ public final class ParkedSources implements ClientListener {
       this.client = client;
     }
 
-    void promote(Primary serving, byte[] news) {
+    void promote(LanePrimary serving, byte[] news) {
       promoted.add(this);
       session = serving.accept(client);
       client.send(news);

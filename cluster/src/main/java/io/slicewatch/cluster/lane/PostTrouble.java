@@ -30,12 +30,12 @@ final class PostTrouble {
   private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
   private long lastPostNs;
 
-  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
+  PostTrouble(ClusterClock clock, EntryDraft draft, SourceGaps gaps, PostedTypes types) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;

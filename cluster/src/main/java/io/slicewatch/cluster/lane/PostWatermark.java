@@ -54,7 +54,7 @@ final class PostWatermark {
 
   private final Context context;
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final PostedTypes types;
   private final PostTrouble trouble;
   private final Map<Integer, Word> wordByNode = new TreeMap<>();
@@ -63,7 +63,7 @@ final class PostWatermark {
   private long lastRound;
 
   PostWatermark(
-      Context context, ClusterClock clock, Draft draft, PostedTypes types, PostTrouble trouble) {
+      Context context, ClusterClock clock, EntryDraft draft, PostedTypes types, PostTrouble trouble) {
     this.context = context;
     this.clock = clock;
     this.draft = draft;

@@ -21,20 +21,20 @@ import org.jspecify.annotations.Nullable;
  * Hands the parts of one post to the intake, as the frames that emitters would send. Each part is a
  * {@link Note.Passing} source, so its events leave nothing behind in the lane's state.
  */
-final class PostWriter implements Intake.Refusals {
+final class PostWriter implements FrameIntake.Refusals {
   /** Keeps the lift of an absurdly old time within what a block can state. */
   private static final long MAX_LIFT_NS = Duration.ofDays(365).toNanos();
 
-  private final Draft draft;
-  private final Intake intake;
+  private final EntryDraft draft;
+  private final FrameIntake intake;
   private final Post post;
-  private final @Nullable Stamps stamps;
+  private final @Nullable PostStamps stamps;
   private final long promisedNs;
   private final long nowNs;
   private final Map<Integer, DropReason> refused = new TreeMap<>();
   private final int[] schemaIndexes;
   private final BlockWriter block = new BlockWriter();
-  private @Nullable Declarations types;
+  private @Nullable DeclaredTypes types;
 
   // Of the part being written.
   private Post.Part part;
@@ -48,7 +48,7 @@ final class PostWriter implements Intake.Refusals {
    * @param promisedNs what had been promised of those times before this post
    */
   PostWriter(
-      Draft draft, Intake intake, Post post, @Nullable Stamps stamps, long promisedNs, long nowNs) {
+      EntryDraft draft, FrameIntake intake, Post post, @Nullable PostStamps stamps, long promisedNs, long nowNs) {
     this.draft = draft;
     this.intake = intake;
     this.post = post;
@@ -65,7 +65,7 @@ final class PostWriter implements Intake.Refusals {
   }
 
   /** The types that were written and how many events of each were taken, or null for none. */
-  @Nullable Declarations types() {
+  @Nullable DeclaredTypes types() {
     return types;
   }
 
@@ -192,13 +192,13 @@ final class PostWriter implements Intake.Refusals {
    * source's last event and promise, and before that source's next event.
    */
   @Override
-  public Intake.Between trueTimeOf(long sequence) {
+  public FrameIntake.Between trueTimeOf(long sequence) {
     List<Post.Line> lines = part.lines();
     int index = (int) (sequence - part.firstSequence());
     long ownNs = givenNs(lines.get(index));
     if (!isWild(lines.get(index).timeNs())) {
       long timeNs = Math.clamp(Math.max(lastNs, ownNs), 1, nowNs + Protocol.MAX_AHEAD_NS);
-      return new Intake.Between(timeNs, timeNs);
+      return new FrameIntake.Between(timeNs, timeNs);
     }
     nextTimelyLine = Math.max(nextTimelyLine, index);
     while (nextTimelyLine < lines.size() && isWild(lines.get(nextTimelyLine).timeNs())) {
@@ -207,7 +207,7 @@ final class PostWriter implements Intake.Refusals {
     long untilNs = nextTimelyLine < lines.size() ? givenNs(lines.get(nextTimelyLine)) : nowNs;
     long afterNs = Sources.isOrdered(part.incarnation()) ? lastNs : 0;
     untilNs = Math.max(Math.max(1, afterNs), untilNs);
-    return new Intake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
+    return new FrameIntake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
   }
 
   @Override

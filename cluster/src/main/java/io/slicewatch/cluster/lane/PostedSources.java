@@ -31,14 +31,14 @@ final class PostedSources {
 
   private static final long ALL_TYPES = 1;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
-  private final Watch watch;
-  private final Registry registry;
+  private final SourceWatch watch;
+  private final SourceRegistry registry;
   private final Bridges bridges;
   private final Map<String, Long> acceptedByType = new TreeMap<>();
 
-  PostedSources(Draft draft, Watch watch, Registry registry, SourceGaps gaps, Bridges bridges) {
+  PostedSources(EntryDraft draft, SourceWatch watch, SourceRegistry registry, SourceGaps gaps, Bridges bridges) {
     this.draft = draft;
     this.gaps = gaps;
     this.watch = watch;
@@ -187,7 +187,7 @@ final class PostedSources {
     if (nextSequence <= source.nextSequence) {
       return;
     }
-    Declarations types = writer.types();
+    DeclaredTypes types = writer.types();
     long taken = types == null ? 0 : LongStream.of(types.taken).sum();
     draft.note(
         new Note.Wrote(

@@ -12,9 +12,9 @@ final class PostedTypes {
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
 
-  PostedTypes(ClusterClock clock, Draft draft) {
+  PostedTypes(ClusterClock clock, EntryDraft draft) {
     this.clock = clock;
     this.draft = draft;
   }

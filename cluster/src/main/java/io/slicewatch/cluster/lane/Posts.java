@@ -31,11 +31,11 @@ final class Posts {
   /** An answer waits out the nodes' clock errors, up to this much of each. */
   private static final long MAX_AWAITED_ERROR_NS = 100_000_000;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final ClusterClock clock;
-  private final Watch watch;
+  private final SourceWatch watch;
   private final PostedSources sources;
-  private final Intake intake;
+  private final FrameIntake intake;
   private final PostedTypes postedTypes;
   private final PostTrouble trouble;
   private final PostWatermark watermark;
@@ -43,11 +43,11 @@ final class Posts {
   private final Relays relays;
 
   Posts(
-      Draft draft,
+      EntryDraft draft,
       ClusterClock clock,
       PostedSources sources,
-      Watch watch,
-      Intake intake,
+      SourceWatch watch,
+      FrameIntake intake,
       PostedTypes postedTypes,
       PostTrouble trouble,
       PostWatermark watermark,
@@ -72,7 +72,7 @@ final class Posts {
    * Gives the answer, which must wait for the next commit.
    *
    * @param refused whether its node has refused it, so that it is only to become a gap
-   * @param mayBeLate what {@link Forerunners} says of it
+   * @param mayBeLate what {@link OvertakingCheck} says of it
    */
   LaneMessage take(Post sent, boolean refused, boolean mayBeLate, long admittedNs) {
     long nowNs = clock.nowNs();
@@ -203,7 +203,7 @@ final class Posts {
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
     // Times of its own already say when a mended post's events happened.
     long firstTryNs = post.hasBatchedTimes() ? Long.MAX_VALUE : refusedFromNs;
-    Stamps stamps = stamp(post, types, firstTryNs, mayBeLate, nowNs);
+    PostStamps stamps = stamp(post, types, firstTryNs, mayBeLate, nowNs);
     Post.Loan loan = loanOf(post, refusedFromNs);
     Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
@@ -260,7 +260,7 @@ final class Posts {
   }
 
   private Map<Integer, DropReason> acceptStamped(
-      Post post, @Nullable Source known, Stamps stamps, Post.Loan loan, long nowNs) {
+      Post post, @Nullable Source known, PostStamps stamps, Post.Loan loan, long nowNs) {
     Post.Part first = post.parts().getFirst();
     int repeats = repeats(first, known);
     Source source = known != null ? known : sources.enrol(first, nowNs);
@@ -290,7 +290,7 @@ final class Posts {
    * Events of one incarnation never race. That suits those which one node has stamped, but sources
    * that give times have a clock each, and so may all the lines that name no source.
    */
-  private static Post.Part onItsOwnClock(Post.Part part, Post.Part first, Stamps stamps) {
+  private static Post.Part onItsOwnClock(Post.Part part, Post.Part first, PostStamps stamps) {
     if (hasNoOrder(part)) {
       return part.unordered(stamps::timeNs);
     }
@@ -318,7 +318,7 @@ final class Posts {
   }
 
   /** Decides the times of a post that has none, and makes a gap if it was kept out for too long. */
-  private Stamps stamp(
+  private PostStamps stamp(
       Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
@@ -348,7 +348,7 @@ final class Posts {
       }
     }
     long latestNs = arrival.readNs() + arrival.errorNs();
-    return new Stamps(post, firstNs, earliestNs, latestNs, mayBeLate, nowNs);
+    return new PostStamps(post, firstNs, earliestNs, latestNs, mayBeLate, nowNs);
   }
 
   /** The types of the events that are not repeats. */

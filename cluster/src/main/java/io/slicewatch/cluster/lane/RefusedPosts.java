@@ -40,17 +40,17 @@ final class RefusedPosts {
   private static final int MAX_WAITING_EVENTS = 50_000;
   private static final int MAX_WAITING_KEY_BYTES = 4 << 20;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
-  private final Intake intake;
+  private final FrameIntake intake;
   private final Bridges bridges;
   private final RandomGenerator random;
   private final List<RefusedPost> waiting = new ArrayList<>();
 
   RefusedPosts(
-      Draft draft,
+      EntryDraft draft,
       SourceGaps gaps,
-      Intake intake,
+      FrameIntake intake,
       Bridges bridges,
       RandomGenerator random,
       long nowNs) {

@@ -30,9 +30,9 @@ final class Relays {
   /** A log whose producers sample says so for a while ahead, so that it makes few gaps. */
   private static final long MOST_SAMPLED_AHEAD_NS = TimeUnit.MINUTES.toNanos(15);
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final PostedSources sources;
-  private final Intake intake;
+  private final FrameIntake intake;
 
   /**
    * The gaps for sampling that this primary has logged, with their ends. Each batch of such a log
@@ -40,7 +40,7 @@ final class Relays {
    */
   private final Map<Post.Loss, Long> samplings = new HashMap<>();
 
-  Relays(Draft draft, PostedSources sources, Intake intake) {
+  Relays(EntryDraft draft, PostedSources sources, FrameIntake intake) {
     this.draft = draft;
     this.sources = sources;
     this.intake = intake;

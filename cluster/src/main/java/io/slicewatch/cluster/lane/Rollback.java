@@ -19,7 +19,7 @@ final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
 
   private final NodeServices services;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
   private final long termStartNs;
 
@@ -28,7 +28,7 @@ final class Rollback {
 
   private boolean awaitsShards;
 
-  Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
+  Rollback(NodeServices services, EntryDraft draft, SourceGaps gaps) {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
 
 /**
@@ -31,7 +31,7 @@ final class RuleFrontiers {
     Change last = map.changes().getLast();
     boolean knowsTheRules = last.inForce() && last.number() >= frontier.change();
     long passedNs = knowsTheRules ? originalNs : Long.MAX_VALUE;
-    for (EventType declared : programs.latest(map).typesNamed(type)) {
+    for (RoutedType declared : programs.latest(map).typesNamed(type)) {
       for (Route route : declared.routes()) {
         if (Route.earliestNs(originalNs) < route.untilNs()) {
           passedNs = Math.max(passedNs, Math.max(route.fromNs(), reachedNs(route, frontier)));

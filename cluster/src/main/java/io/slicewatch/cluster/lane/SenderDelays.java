@@ -23,11 +23,11 @@ final class SenderDelays {
   private static final long NOTED_EVERY_NS = Duration.ofMinutes(5).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final PostedTypes types;
   private final Supplier<RuleSet> rules;
 
-  SenderDelays(ClusterClock clock, Draft draft, PostedTypes types, Supplier<RuleSet> rules) {
+  SenderDelays(ClusterClock clock, EntryDraft draft, PostedTypes types, Supplier<RuleSet> rules) {
     this.clock = clock;
     this.draft = draft;
     this.types = types;

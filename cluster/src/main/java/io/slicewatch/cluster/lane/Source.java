@@ -18,7 +18,7 @@ final class Source {
 
   // From the log.
   SourceInfo info;
-  Declarations declarations;
+  DeclaredTypes declarations;
   long firstSequence;
   long nextSequence;
 
@@ -102,7 +102,7 @@ final class Source {
 
   /**
    * If it has its own times, the promise that it must better to show life. See {@link
-   * Watch#stated}.
+   * SourceWatch#stated}.
    */
   long statedNs = Long.MAX_VALUE;
 
@@ -143,13 +143,13 @@ final class Source {
   Misfits.@Nullable Check misfits;
 
   /** The connection that it last said hello on, while that lasts, and its handle there. */
-  @Nullable Session session;
+  @Nullable EmitterSession session;
 
   int handle;
   long greetedNs;
 
   /** The connection on which it has been told to send its next records again. */
-  @Nullable Session awaitedAgainOn;
+  @Nullable EmitterSession awaitedAgainOn;
 
   // Since its cost was last measured.
   int frames;
@@ -158,7 +158,7 @@ final class Source {
   /** What it cost in the stretch before. */
   double cores;
 
-  Source(int ref, SourceInfo info, int visit, Declarations declarations) {
+  Source(int ref, SourceInfo info, int visit, DeclaredTypes declarations) {
     this.visit = visit;
     this.ref = ref;
     this.declarations = declarations;
@@ -166,7 +166,7 @@ final class Source {
     this.view = new LaneSource(ref, info.name(), info.incarnation(), declarations.schemas);
   }
 
-  void declare(Declarations others) {
+  void declare(DeclaredTypes others) {
     declarations = others;
     info = declaring(info, others);
   }
@@ -182,7 +182,7 @@ final class Source {
             declarations.schemas);
   }
 
-  private static SourceInfo declaring(SourceInfo info, Declarations declarations) {
+  private static SourceInfo declaring(SourceInfo info, DeclaredTypes declarations) {
     return new SourceInfo(
         info.name(),
         info.incarnation(),

@@ -35,7 +35,7 @@ final class SourceGaps {
 
   private static final int MOST_ENDED_SILENCES = 1024;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final ClusterClock clock;
   private final RandomGenerator random;
   private final GapPool pool;
@@ -47,7 +47,7 @@ final class SourceGaps {
   private long periodEndNs;
   private int gapsInPeriod;
 
-  SourceGaps(Draft draft, ClusterClock clock, RandomGenerator random) {
+  SourceGaps(EntryDraft draft, ClusterClock clock, RandomGenerator random) {
     this.draft = draft;
     this.clock = clock;
     this.random = random;

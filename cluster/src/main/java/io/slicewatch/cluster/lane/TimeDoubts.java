@@ -21,13 +21,13 @@ final class TimeDoubts {
   private static final long SETTLED_NS = 10 * Protocol.MAX_AHEAD_NS;
 
   private final NodeServices services;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
 
   private long skewUntilNs;
   private long loggedSkewNs;
 
-  TimeDoubts(NodeServices services, Draft draft, SourceGaps gaps, boolean newLane) {
+  TimeDoubts(NodeServices services, EntryDraft draft, SourceGaps gaps, boolean newLane) {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;

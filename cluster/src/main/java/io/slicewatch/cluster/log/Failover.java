@@ -51,7 +51,7 @@ final class Failover {
   private final LogSite site;
   private final LogReader reader;
   private final long epoch;
-  private final Tail tail;
+  private final UncommittedTail tail;
 
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private @Nullable Head head;
@@ -72,22 +72,22 @@ final class Failover {
   /**
    * @param pair where to go first, or null to search
    */
-  Failover(LogSite site, LogReader reader, Remains remains, @Nullable List<Integer> pair) {
+  Failover(LogSite site, LogReader reader, FencedContents contents, @Nullable List<Integer> pair) {
     this.site = site;
     this.reader = reader;
     this.epoch = site.chain().open().epoch();
-    this.tail = remains.tail();
+    this.tail = contents.tail();
 
-    this.head = remains.head();
+    this.head = contents.head();
     this.pair = pair;
-    if (remains.restored()) {
+    if (contents.restored()) {
       giveUpTheRest();
     }
     replay();
     tick();
   }
 
-  Tail tail() {
+  UncommittedTail tail() {
     return tail;
   }
 

@@ -57,7 +57,7 @@ final class Handover {
     List<Integer> candidates = site.chain().candidates();
     List<Integer> wanted = candidates.subList(0, Math.min(2, candidates.size()));
     misplacedTicks = wanted.equals(site.chain().open().holders()) ? 0 : misplacedTicks + 1;
-    if (replica instanceof Primary primary) {
+    if (replica instanceof LogPrimary primary) {
       primary.isMovePrepared =
           misplacedTicks > 0
               && wanted.getFirst() == site.peer()
@@ -68,9 +68,9 @@ final class Handover {
       look(Reason.SILENCE, Wish.anyOf(PairSearch.preference(site, site.peer())));
     } else if (isSlow(site.peer()) && !isSlow(site.node())) {
       look(Reason.SLOW_NODE, Wish.anyOf(without(site.peer())));
-    } else if (replica instanceof Primary primary && leavesBadDisk(primary)) {
+    } else if (replica instanceof LogPrimary primary && leavesBadDisk(primary)) {
       return;
-    } else if (misplacedTicks > (replica instanceof Primary ? 0 : BACKUP_MOVES_AFTER_TICKS)) {
+    } else if (misplacedTicks > (replica instanceof LogPrimary ? 0 : BACKUP_MOVES_AFTER_TICKS)) {
       look(Reason.MOVE, Wish.anyOf(nextStepTo(wanted)));
     } else {
       reason = Reason.NONE;
@@ -83,13 +83,13 @@ final class Handover {
    * to it beforehand. A backup that has to make the move for its primary goes straight there.
    */
   private List<Integer> nextStepTo(List<Integer> wanted) {
-    int heir = wanted.getFirst();
+    int successor = wanted.getFirst();
     boolean goesByBackup =
-        replica instanceof Primary primary
+        replica instanceof LogPrimary primary
             && primary.owner().hasClients()
-            && !site.chain().open().holders().contains(heir)
-            && new LogPlacement(site.map().members()).canPair(site.node(), heir);
-    return goesByBackup ? List.of(site.node(), heir) : wanted;
+            && !site.chain().open().holders().contains(successor)
+            && new LogPlacement(site.map().members()).canPair(site.node(), successor);
+    return goesByBackup ? List.of(site.node(), successor) : wanted;
   }
 
   void receive(int node, Able answer) {
@@ -115,7 +115,7 @@ final class Handover {
   }
 
   /** A planned move that is due takes over every other second, in case no disk is better. */
-  private boolean leavesBadDisk(Primary primary) {
+  private boolean leavesBadDisk(LogPrimary primary) {
     if (misplacedTicks / 10 % 2 == 1 || primary.watch().blamesOwnNode()) {
       return false;
     }

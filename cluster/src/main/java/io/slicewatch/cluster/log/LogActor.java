@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
  * to take part. That is the fence, and it needs no disk write: a copy serves a segment only if this
  * very process prepared it, so a restart is a fence too.
  *
- * <p>For the open segment the node is a {@link Primary}, a {@link Backup}, a {@link Restart} or
+ * <p>For the open segment the node is a {@link LogPrimary}, a {@link LogBackup}, a {@link Restart} or
  * nothing, and any of the first three can turn into a {@link Failover}. A {@link Handover} decides
- * when. Whatever its part, the node serves reads and keeps its files whole with an {@link Auditor}.
+ * when. Whatever its part, the node serves reads and keeps its files whole with an {@link SegmentRepair}.
  */
 public final class LogActor implements Actor {
   private static final long SWEEP_NS = SECONDS.toNanos(1);
@@ -58,7 +58,7 @@ public final class LogActor implements Actor {
   private final Context context;
   private final LogSite site;
   private final LogReader reader;
-  private final Auditor auditor;
+  private final SegmentRepair segmentRepair;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
@@ -68,7 +68,7 @@ public final class LogActor implements Actor {
   private @Nullable Replica replica;
 
   /** Also while it is fenced, and so no longer the replica. */
-  private @Nullable Primary primary;
+  private @Nullable LogPrimary primary;
 
   private @Nullable Handover handover;
   private @Nullable Restart restart;
@@ -86,7 +86,7 @@ public final class LogActor implements Actor {
     this.context = context;
     this.site = new LogSite(context, services, map, logId, owners);
     this.reader = new LogReader(site);
-    this.auditor = new Auditor(site, reader, this::committedEnd);
+    this.segmentRepair = new SegmentRepair(site, reader, this::committedEnd);
   }
 
   /** Says, before the start, that an operator has called this node's disk a restored copy. */
@@ -97,12 +97,12 @@ public final class LogActor implements Actor {
 
   @Override
   public void start() {
-    reader.onDamage(auditor::unreadable);
+    reader.onDamage(segmentRepair::unreadable);
     context.every(
         SWEEP_NS,
         () -> {
           site.folder().sweep(site.chain());
-          auditor.sweep();
+          segmentRepair.sweep();
         });
     followChain();
   }
@@ -143,9 +143,9 @@ public final class LogActor implements Actor {
         committedEnd(),
         replica == null ? 0 : replica.tail().bytes(),
         site.folder().sizeBytes(),
-        auditor.repairedEntries(),
-        auditor.isCatchingUp(),
-        auditor.isStuck() || (failover != null && failover.isStuck()));
+        segmentRepair.repairedEntries(),
+        segmentRepair.isCatchingUp(),
+        segmentRepair.isStuck() || (failover != null && failover.isStuck()));
   }
 
   private Role role(boolean missesPeer) {
@@ -155,13 +155,13 @@ public final class LogActor implements Actor {
     if (failover != null || restart != null || missesPeer) {
       return Role.FAILING_OVER;
     }
-    return replica == null ? Role.SPARE : replica instanceof Primary ? Role.PRIMARY : Role.BACKUP;
+    return replica == null ? Role.SPARE : replica instanceof LogPrimary ? Role.PRIMARY : Role.BACKUP;
   }
 
   private void tellOwner(Address from, Message message) {
     if (primary != null) {
       primary.owner().receive(from, message);
-    } else if (replica instanceof Backup backup) {
+    } else if (replica instanceof LogBackup backup) {
       backup.tellFollower(from, message);
     }
   }
@@ -223,7 +223,7 @@ public final class LogActor implements Actor {
         resign();
       }
       if (epoch > Segment.FOUNDING) {
-        site.unrest().changed();
+        site.backoff().changed();
       }
       leaveSegment();
       epoch = open.epoch();
@@ -232,7 +232,7 @@ public final class LogActor implements Actor {
         enterSegment(copy);
       }
     }
-    auditor.follow();
+    segmentRepair.follow();
     sealIfTrusted();
   }
 
@@ -245,18 +245,18 @@ public final class LogActor implements Actor {
           epoch == restoredEpoch || RestoredMarks.has(context.disk(), site.chain().id(), epoch);
       restart = new Restart(site, isRestored, this::tick);
     } else {
-      auditor.wrote(epoch);
+      segmentRepair.wrote(epoch);
       replica =
           copy.segment().holders().getFirst() == site.node()
               ? lead(copy)
-              : new Backup(site, reader, copy);
+              : new LogBackup(site, reader, copy);
       handover = new Handover(site, replica);
     }
   }
 
-  private Primary lead(OpenCopy copy) {
+  private LogPrimary lead(OpenCopy copy) {
     if (primary == null) {
-      primary = new Primary(site, reader, copy);
+      primary = new LogPrimary(site, reader, copy);
       primary.lead();
     } else {
       primary.resume(copy);
@@ -265,7 +265,7 @@ public final class LogActor implements Actor {
   }
 
   private void resign() {
-    Optional.ofNullable(primary).ifPresent(Primary::stop);
+    Optional.ofNullable(primary).ifPresent(LogPrimary::stop);
     primary = null;
   }
 
@@ -300,7 +300,7 @@ public final class LogActor implements Actor {
   private void foundIfDue() {
     int turn = site.chain().candidates().indexOf(site.node());
     if (turn >= 0 && foundingTicks >= turn * FOUNDING_TURN_TICKS) {
-      failover = new Failover(site, reader, new Remains(Head.FIRST, new Tail(0)), null);
+      failover = new Failover(site, reader, new FencedContents(Head.FIRST, new UncommittedTail(0)), null);
     }
   }
 
@@ -312,10 +312,10 @@ public final class LogActor implements Actor {
 
   private void fence(@Nullable List<Integer> pair) {
     if (replica != null) {
-      Remains remains = replica.fence();
+      FencedContents contents = replica.fence();
       replica = null;
       handover = null;
-      failover = new Failover(site, reader, remains, pair);
+      failover = new Failover(site, reader, contents, pair);
     }
   }
 
@@ -337,15 +337,15 @@ public final class LogActor implements Actor {
   }
 
   private void sealIfTrusted() {
-    Remains remains = restart == null || failover != null ? null : restart.trusted();
-    if (remains != null) {
-      failover = new Failover(site, reader, remains, null);
+    FencedContents contents = restart == null || failover != null ? null : restart.trusted();
+    if (contents != null) {
+      failover = new Failover(site, reader, contents, null);
     }
   }
 
   private void giveHead(int node, AskHead ask) {
-    Remains remains = restart == null ? null : restart.remains();
-    Head head = failover != null ? failover.head() : remains != null ? remains.head() : null;
+    FencedContents contents = restart == null ? null : restart.contents();
+    Head head = failover != null ? failover.head() : contents != null ? contents.head() : null;
     if (head != null && ask.epoch() == epoch && (failover == null || !failover.losesEntries())) {
       site.send(node, new OtherHead(epoch, head));
     }

@@ -19,7 +19,7 @@ final class LogSite {
   private final NodeServices services;
   private final LogFolder folder;
   private final Function<ClusterMap, LogOwner> owners;
-  private final Unrest unrest;
+  private final FailoverBackoff backoff;
   private ClusterMap map;
   private LogChain chain;
 
@@ -33,7 +33,7 @@ final class LogSite {
     this.context = context;
     this.folder = new LogFolder(context.disk(), log);
     this.owners = owners;
-    this.unrest = new Unrest(context);
+    this.backoff = new FailoverBackoff(context);
     this.map = map;
     this.chain = map.log(log);
   }
@@ -68,8 +68,8 @@ final class LogSite {
     return folder;
   }
 
-  Unrest unrest() {
-    return unrest;
+  FailoverBackoff backoff() {
+    return backoff;
   }
 
   ClusterMap map() {

@@ -14,7 +14,7 @@ final class OpenCopy {
 
   private final Segment segment;
   private final SegmentFiles files;
-  private final Tail tail;
+  private final UncommittedTail tail;
   private Head head;
   private long synced;
   private long ticks;
@@ -31,7 +31,7 @@ final class OpenCopy {
     this.segment = start.segment();
     this.files = files;
     this.head = start.head();
-    this.tail = new Tail(segment.firstOffset());
+    this.tail = new UncommittedTail(segment.firstOffset());
     start.tail().forEach(this::write);
     this.synced = tail.end();
     Runnable written =
@@ -49,7 +49,7 @@ final class OpenCopy {
     return segment;
   }
 
-  Tail tail() {
+  UncommittedTail tail() {
     return tail;
   }
 

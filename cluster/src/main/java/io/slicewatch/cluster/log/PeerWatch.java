@@ -113,8 +113,8 @@ final class PeerWatch {
       return true;
     }
     return troubledTicks > (blamesOwnNode() ? BUSY_TICKS : SUSPECT_TICKS)
-        && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
+        && (troubledTicks > BUSY_TICKS * site.backoff().patienceWithLoad()
             || Math.min(troubledTicks, ticksSinceAgent)
-                >= SUSPECT_TICKS * site.unrest().patienceWithSilence());
+                >= SUSPECT_TICKS * site.backoff().patienceWithSilence());
   }
 }

@@ -3,10 +3,10 @@ package io.slicewatch.cluster.log;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
 
 /** A copy of the open segment that has been written by this process from its start. */
-abstract sealed class Replica permits Primary, Backup {
+abstract sealed class Replica permits LogPrimary, LogBackup {
   final LogSite site;
   OpenCopy copy;
-  Tail tail;
+  UncommittedTail tail;
   long epoch;
   PeerWatch watch;
 
@@ -34,7 +34,7 @@ abstract sealed class Replica permits Primary, Backup {
     site.send(peer, message);
   }
 
-  final Tail tail() {
+  final UncommittedTail tail() {
     return tail;
   }
 
@@ -50,7 +50,7 @@ abstract sealed class Replica permits Primary, Backup {
   abstract void receive(InSegment message);
 
   /** Takes no more entries, and gives what the next segment must start with. */
-  abstract Remains fence();
+  abstract FencedContents fence();
 
   /** Ends without a part in what follows. */
   abstract void stop();

@@ -17,7 +17,7 @@ final class Restart {
   private final LogSite site;
   private final long epoch;
   private final boolean isRestored;
-  private @Nullable Remains remains;
+  private @Nullable FencedContents contents;
   private boolean isPeerRestored;
   private boolean isPeerHeadless;
   private long peerEnd = Long.MAX_VALUE;
@@ -33,13 +33,13 @@ final class Restart {
         files.recoverTail(
             head == null ? firstOffset : head.offset(),
             tail -> {
-              remains = new Remains(head, tail);
+              contents = new FencedContents(head, tail);
               recovered.run();
             }));
   }
 
-  @Nullable Remains remains() {
-    return remains;
+  @Nullable FencedContents contents() {
+    return contents;
   }
 
   /** A longer copy that has fallen silent again is as absent as one that never answered. */
@@ -57,27 +57,27 @@ final class Restart {
   /** Tells the other copy, which fails over at once if it has not restarted. */
   void tick() {
     silentTicks = Math.min(silentTicks + 1, ABSENT_TICKS);
-    if (remains != null) {
-      boolean isHeadless = remains.head() == null;
-      site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true, isRestored, isHeadless));
+    if (contents != null) {
+      boolean isHeadless = contents.head() == null;
+      site.send(site.peer(), new Fenced(epoch, contents.tail().end(), true, isRestored, isHeadless));
     }
   }
 
   /** What to seal the segment with, or null while this copy may lack a committed entry. */
-  @Nullable Remains trusted() {
-    if (remains == null) {
+  @Nullable FencedContents trusted() {
+    if (contents == null) {
       return null;
     }
     // An empty disk shows nothing of how long the segment was. The restored copy seals it.
-    boolean yields = remains.head() == null && isPeerRestored && !isRestored;
-    if (yields ? remains.tail().end() > peerEnd : remains.tail().end() >= peerEnd) {
+    boolean yields = contents.head() == null && isPeerRestored && !isRestored;
+    if (yields ? contents.tail().end() > peerEnd : contents.tail().end() >= peerEnd) {
       boolean losesEntries = isRestored && (isPeerRestored || isPeerHeadless);
-      return new Remains(remains.head(), remains.tail(), losesEntries);
+      return new FencedContents(contents.head(), contents.tail(), losesEntries);
     }
     Voucher voucher = site.voucher();
     if (voucher == null || !voucher.missing().contains(site.peer()) || !missesPeer()) {
       return null;
     }
-    return new Remains(remains.head(), remains.tail(), voucher.restored());
+    return new FencedContents(contents.head(), contents.tail(), voucher.restored());
   }
 }

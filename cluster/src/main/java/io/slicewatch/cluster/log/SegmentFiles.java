@@ -163,15 +163,15 @@ final class SegmentFiles {
    * Finds the end of a copy that an earlier process wrote: the greatest offset that any record
    * calls committed, and the unbroken run of entries from there.
    */
-  void recoverTail(long leastCommitted, Consumer<Tail> done) {
+  void recoverTail(long leastCommitted, Consumer<UncommittedTail> done) {
     recoverBelow(Long.MAX_VALUE, leastCommitted, new TreeMap<>(), done);
   }
 
   private void recoverBelow(
-      long below, long committed, Map<Long, byte[]> found, Consumer<Tail> done) {
+      long below, long committed, Map<Long, byte[]> found, Consumer<UncommittedTail> done) {
     Chunk chunk = chunkOf(below - 1);
     if (chunk == null || below <= committed) {
-      Tail tail = new Tail(committed);
+      UncommittedTail tail = new UncommittedTail(committed);
       for (byte[] entry = found.get(committed); entry != null; entry = found.get(tail.end())) {
         tail.add(entry);
       }

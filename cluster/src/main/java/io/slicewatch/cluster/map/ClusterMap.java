@@ -42,8 +42,8 @@ public record ClusterMap(
    * @param newLanes how many lanes the pending change adds
    */
   public record Control(
-      List<Seat> seats,
-      @Nullable Seat standby,
+      List<VoterSeat> seats,
+      @Nullable VoterSeat standby,
       Lineage lineage,
       int nextNode,
       long nextCopy,
@@ -53,11 +53,11 @@ public record ClusterMap(
       lineage = Objects.requireNonNullElse(lineage, Lineage.FIRST);
     }
 
-    private List<Seat> seatsAndStandby() {
+    private List<VoterSeat> seatsAndStandby() {
       return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList();
     }
 
-    Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
+    Control seating(List<VoterSeat> newSeats, @Nullable VoterSeat newStandby) {
       return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes);
     }
 
@@ -87,7 +87,7 @@ public record ClusterMap(
 
   /** The members that run the controller. */
   public List<Integer> voters() {
-    return control.seats().stream().map(Seat::node).toList();
+    return control.seats().stream().map(VoterSeat::node).toList();
   }
 
   public @Nullable Member member(int id) {
@@ -154,8 +154,8 @@ public record ClusterMap(
     return new ClusterMap(version, newSettings, control, members, logs, changes, shards);
   }
 
-  public ClusterMap withSeats(List<Seat> seats) {
-    Seat standby =
+  public ClusterMap withSeats(List<VoterSeat> seats) {
+    VoterSeat standby =
         control.seatsAndStandby().stream()
             .filter(old ->
                 seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))

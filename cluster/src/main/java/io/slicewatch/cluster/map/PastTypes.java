@@ -6,7 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +44,7 @@ public final class PastTypes {
    */
   public static Set<String> of(Map<String, Long> firstUseNs, Program program, RuleSet rules) {
     Set<String> spellings = new HashSet<>(firstUseNs.keySet());
-    for (EventType type : program.types()) {
+    for (RoutedType type : program.types()) {
       if (firstUseNs.containsKey(type.name())) {
         spellings.add(type.declaration().spelling());
       }

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.runtime.Address;
@@ -40,9 +40,9 @@ final class Departure {
     ClusterMap known = map.get();
     if (known == null
         || known.logs().stream().noneMatch(log -> log.open().holders().contains(self))) {
-      context.send(caller, new Reply.Done("this node writes to no log any more"));
+      context.send(caller, new OperatorReply.Done("this node writes to no log any more"));
     } else if (!link.hasLeader() || !LogPlacement.canDoWithout(known.members(), List.of(self))) {
-      context.send(caller, new Reply.Refused("no other nodes can take this node's logs", false));
+      context.send(caller, new OperatorReply.Refused("no other nodes can take this node's logs", false));
     } else {
       context.schedule(POLL_NS, () -> poll(caller));
     }

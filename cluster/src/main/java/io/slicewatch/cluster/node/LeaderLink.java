@@ -27,7 +27,7 @@ final class LeaderLink {
   private static final int HURRIED_BEATS_A_PERIOD = 40;
 
   private final Context context;
-  private final Peers peers;
+  private final PeerAddresses peers;
   private final Supplier<Heartbeat> heartbeats;
   private final LinkedHashMap<Command, Long> commands = new LinkedHashMap<>();
   private @Nullable Leadership leadership;
@@ -38,7 +38,7 @@ final class LeaderLink {
   private int calls;
   private int hint = Consensus.NOBODY;
 
-  LeaderLink(Context context, Peers peers, Supplier<Heartbeat> heartbeats) {
+  LeaderLink(Context context, PeerAddresses peers, Supplier<Heartbeat> heartbeats) {
     this.context = context;
     this.peers = peers;
     this.heartbeats = heartbeats;

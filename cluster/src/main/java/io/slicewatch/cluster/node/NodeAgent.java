@@ -17,8 +17,8 @@ import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.ControlMessage.Stored;
 import io.slicewatch.cluster.control.Controller;
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.lane.Directory;
@@ -75,11 +75,11 @@ public final class NodeAgent implements Actor {
   private final EmitterWitnesses witnesses;
   private final ClockMemory memory;
   private final NodeServices services;
-  private final Peers peers;
+  private final PeerAddresses peers;
   private final LeaderLink link;
-  private final Errands errands;
+  private final ForwardedRequests forwarded;
   private final Supervisor supervisor;
-  private final Rivalry rivalry;
+  private final RivalController rivalController;
   private final LinkTimer linkTimer;
   private final HealthCheck health;
   private final Departure departure;
@@ -95,7 +95,7 @@ public final class NodeAgent implements Actor {
   private @Nullable Pulse lastPulse;
 
   /** A word for this process's disk, which its logs can get only once there is a leader. */
-  private Request.@Nullable Vouch wordForLogs;
+  private OperatorRequest.@Nullable Vouch wordForLogs;
 
   private long lastPulseNs;
   private boolean preparing;
@@ -119,12 +119,12 @@ public final class NodeAgent implements Actor {
     this.memory = new ClockMemory(context, clock, witnesses);
     this.services =
         new NodeServices(bootId, clock, self.cores(), self.memoryBytes(), new Programs());
-    this.peers = new Peers(context, config);
+    this.peers = new PeerAddresses(context, config);
     this.link = new LeaderLink(context, peers, this::heartbeat);
-    this.errands = new Errands(context, link);
+    this.forwarded = new ForwardedRequests(context, link);
     this.supervisor = new Supervisor(context, services);
     this.unreadyPosts = new UnreadyPosts(context, bootId);
-    this.rivalry = new Rivalry(context);
+    this.rivalController = new RivalController(context);
     this.linkTimer = new LinkTimer(context, supervisor::map, link::hurry);
     this.health = new HealthCheck(context, services.diskBudget(), linkTimer);
     this.departure = new Departure(context, link, supervisor::map);
@@ -161,7 +161,7 @@ public final class NodeAgent implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
-    if (rivalry.hasStoodDown() && !(message instanceof Request)) {
+    if (rivalController.hasStoodDown() && !(message instanceof OperatorRequest)) {
       return;
     }
     switch (message) {
@@ -169,7 +169,7 @@ public final class NodeAgent implements Actor {
       case ClockMessage.Reading reading -> follower.read(reading, context.monotonicNs());
       case Push push -> takePush(push);
       case Redirect redirect -> link.redirected(from.node(), redirect);
-      case Answer answer -> errands.answered(answer);
+      case Answer answer -> forwarded.answered(answer);
       case Stored stored -> peers.learn(stored.map(), stored.ancestry());
       case ControlMessage.Replaced replaced when replaced.bootId() == self.bootId() ->
           context.send(ProcessStatus.address(self.id()), replaced);
@@ -194,9 +194,9 @@ public final class NodeAgent implements Actor {
       case ControlMessage.Ping ping -> takePing(from, ping);
       case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong);
       case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
-      case Request request -> takeRequest(from, request, context.monotonicNs());
+      case OperatorRequest request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
-      case Reply overridden -> answerAll(overrideCallers, overridden);
+      case OperatorReply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
     }
   }
@@ -305,8 +305,8 @@ public final class NodeAgent implements Actor {
   }
 
   private void hearRival(Push push) {
-    rivalry.heard(push.leadership(), push.ancestry(), push.wallNs(), peers.ancestry());
-    if (rivalry.hasStoodDown()) {
+    rivalController.heard(push.leadership(), push.ancestry(), push.wallNs(), peers.ancestry());
+    if (rivalController.hasStoodDown()) {
       LOG.error("{}", whyNotReady());
       supervisor.standDown();
       context.stop(controller());
@@ -315,9 +315,9 @@ public final class NodeAgent implements Actor {
 
   private void heardOf(Leadership leadership) {
     if (link.heardOf(leadership)) {
-      errands.sendAll();
+      forwarded.sendAll();
       if (wordForLogs != null) {
-        errands.run(wordForLogs, Errands.PATIENCE_NS, _ -> {});
+        forwarded.run(wordForLogs, ForwardedRequests.PATIENCE_NS, _ -> {});
         wordForLogs = null;
       }
     }
@@ -347,7 +347,7 @@ public final class NodeAgent implements Actor {
     if (!memory.remembers()) {
       memory.refresh(this::runNewestMap);
     }
-    if (map == null || !admitted || rivalry.hasStoodDown() || preparing) {
+    if (map == null || !admitted || rivalController.hasStoodDown() || preparing) {
       return;
     }
     if (!memory.remembers()) {
@@ -366,40 +366,40 @@ public final class NodeAgent implements Actor {
       clock.follow(services.programs().latest(next));
     }
     supervisor.follow(next);
-    errands.reached(next.version());
+    forwarded.reached(next.version());
   }
 
-  private void takeRequest(Address caller, Request request, long sinceNs) {
+  private void takeRequest(Address caller, OperatorRequest request, long sinceNs) {
     switch (request) {
-      case Request.GetView _ -> context.send(caller, view());
-      case Request.Follow _ -> {
+      case OperatorRequest.GetView _ -> context.send(caller, view());
+      case OperatorRequest.Follow _ -> {
         context.send(caller, view());
         supervisor.addFollower(caller);
       }
-      case Request.GetStatus _ when rivalry.hasStoodDown() ->
+      case OperatorRequest.GetStatus _ when rivalController.hasStoodDown() ->
           context.send(caller, withOwnWaits(ControllerStatus.leaderless(0, List.of())));
-      case Request _ when rivalry.hasStoodDown() ->
-          context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
-      case Request.HandOver _ -> departure.begin(caller);
-      case Request.GetStatus _ ->
-          errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
-      case Request.OverrideVoters _ when rivalry.describe() != null ->
+      case OperatorRequest _ when rivalController.hasStoodDown() ->
+          context.send(caller, new OperatorReply.Refused(String.valueOf(whyNotReady()), true));
+      case OperatorRequest.HandOver _ -> departure.begin(caller);
+      case OperatorRequest.GetStatus _ ->
+          forwarded.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
+      case OperatorRequest.OverrideVoters _ when rivalController.describe() != null ->
           context.send(
               caller,
-              new Reply.Refused(
+              new OperatorReply.Refused(
                   "nothing was overridden: there is a second controller. See status", false));
-      case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
-          context.send(caller, new Reply.Refused("another override is under way", true));
-      case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
-      case Request.ApplyRules apply when map != null ->
+      case OperatorRequest.OverrideVoters _ when !overrideCallers.isEmpty() ->
+          context.send(caller, new OperatorReply.Refused("another override is under way", true));
+      case OperatorRequest.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
+      case OperatorRequest.ApplyRules apply when map != null ->
           context.send(
               RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map, sinceNs));
-      case Request.ApplyRules _ when context.monotonicNs() - sinceNs < Errands.PATIENCE_NS ->
+      case OperatorRequest.ApplyRules _ when context.monotonicNs() - sinceNs < ForwardedRequests.PATIENCE_NS ->
           context.schedule(FIRST_MAP_RETRY_NS, () -> takeRequest(caller, request, sinceNs));
-      case Request.ApplyRules _ ->
-          context.send(caller, new Reply.Refused("this node has not found the controller", true));
-      case Request.Join join -> join(caller, join);
-      case Request.Vouch vouch -> vouch(caller, vouch);
+      case OperatorRequest.ApplyRules _ ->
+          context.send(caller, new OperatorReply.Refused("this node has not found the controller", true));
+      case OperatorRequest.Join join -> join(caller, join);
+      case OperatorRequest.Vouch vouch -> vouch(caller, vouch);
       default -> forward(caller, request);
     }
   }
@@ -407,19 +407,19 @@ public final class NodeAgent implements Actor {
   /**
    * A voter on an empty folder may be what the controller is waiting for, so it needs no leader.
    */
-  private void join(Address caller, Request.Join join) {
+  private void join(Address caller, OperatorRequest.Join join) {
     ClusterMap known = peers.newest();
-    Reply.Joined member = known == null ? null : Reply.Joined.at(join.endpoint(), known);
-    errands.run(
+    OperatorReply.Joined member = known == null ? null : OperatorReply.Joined.at(join.endpoint(), known);
+    forwarded.run(
         join,
-        member == null ? Errands.PATIENCE_NS : STATUS_PATIENCE_NS,
+        member == null ? ForwardedRequests.PATIENCE_NS : STATUS_PATIENCE_NS,
         reply ->
             context.send(
-                caller, member != null && reply instanceof Reply.Refused ? member : reply));
+                caller, member != null && reply instanceof OperatorReply.Refused ? member : reply));
   }
 
   /** The controller may need several such words before there is a leader to answer any. */
-  private void vouch(Address caller, Request.Vouch vouch) {
+  private void vouch(Address caller, OperatorRequest.Vouch vouch) {
     vouchedFor.remove(vouch.node());
     if (vouch.node() >= 0) {
       context.send(Consensus.address(vouch.node()), vouch);
@@ -427,17 +427,17 @@ public final class NodeAgent implements Actor {
     String notEnough =
         "the controller now trusts the disk of node %d, but needs more. Status says what"
             .formatted(vouch.node());
-    errands.run(
+    forwarded.run(
         vouch,
-        link.hasLeader() ? Errands.PATIENCE_NS : ELECTION_PATIENCE_NS,
+        link.hasLeader() ? ForwardedRequests.PATIENCE_NS : ELECTION_PATIENCE_NS,
         reply -> {
           boolean taken = vouchedFor.contains(vouch.node()) && !link.hasLeader();
           context.send(
-              caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
+              caller, reply instanceof OperatorReply.Refused && taken ? new OperatorReply.Done(notEnough) : reply);
         });
   }
 
-  private void noteVouched(Request.Vouch word) {
+  private void noteVouched(OperatorRequest.Vouch word) {
     vouchedFor.add(word.node());
     if (word.node() == self.id() && !link.hasLeader()) {
       wordForLogs = word;
@@ -445,21 +445,21 @@ public final class NodeAgent implements Actor {
     }
   }
 
-  private void forward(Address caller, Request request) {
-    errands.run(request, Errands.PATIENCE_NS, reply -> context.send(caller, reply));
+  private void forward(Address caller, OperatorRequest request) {
+    forwarded.run(request, ForwardedRequests.PATIENCE_NS, reply -> context.send(caller, reply));
   }
 
-  private void answerStatus(Address caller, Reply reply) {
+  private void answerStatus(Address caller, OperatorReply reply) {
     if (reply instanceof ControllerStatus status) {
       context.send(caller, withOwnWaits(status));
     } else {
-      askOwnController(statusCallers, caller, new Request.GetStatus());
+      askOwnController(statusCallers, caller, new OperatorRequest.GetStatus());
     }
   }
 
-  private void askOwnController(List<Address> callers, Address caller, Request request) {
+  private void askOwnController(List<Address> callers, Address caller, OperatorRequest request) {
     if (callers.size() >= MOST_STATUS_CALLERS) {
-      context.send(caller, new Reply.Refused("this node has too many requests open", true));
+      context.send(caller, new OperatorReply.Refused("this node has too many requests open", true));
       return;
     }
     if (callers.isEmpty()) {
@@ -468,32 +468,32 @@ public final class NodeAgent implements Actor {
     callers.add(caller);
   }
 
-  private void answerAll(List<Address> callers, Reply reply) {
+  private void answerAll(List<Address> callers, OperatorReply reply) {
     callers.forEach(caller -> context.send(caller, reply));
     callers.clear();
   }
 
   private ControllerStatus withOwnWaits(ControllerStatus found) {
-    ControllerStatus.Wait rival = rivalry.describe();
+    ControllerStatus.Wait rival = rivalController.describe();
     ControllerStatus status = rival == null ? found : found.withRival(rival);
     return clock.isSet() ? status.withClock(clock) : status;
   }
 
-  private Reply.NodeView view() {
+  private OperatorReply.NodeView view() {
     ClusterMap running = supervisor.map();
     return running == null
-        ? new Reply.NodeView(map == null ? peers.newest() : map, null, whyNotReady())
-        : new Reply.NodeView(running, services, whyNotReady());
+        ? new OperatorReply.NodeView(map == null ? peers.newest() : map, null, whyNotReady())
+        : new OperatorReply.NodeView(running, services, whyNotReady());
   }
 
   private @Nullable String whyNotReady() {
     ClusterMap running = supervisor.map();
-    ControllerStatus.Wait rival = rivalry.describe();
-    if (rival != null && (running == null || rivalry.hasStoodDown())) {
+    ControllerStatus.Wait rival = rivalController.describe();
+    if (rival != null && (running == null || rivalController.hasStoodDown())) {
       return rival.reason();
     }
     if (map != null && map.member(self.id()) == null) {
-      return Reply.NodeView.DRAINED;
+      return OperatorReply.NodeView.DRAINED;
     }
     if (running == null) {
       return link.hasLeader()
@@ -512,7 +512,7 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || running.member(self.id()) == null || rivalry.hasStoodDown()
+    return running == null || running.member(self.id()) == null || rivalController.hasStoodDown()
         ? null
         : running;
   }

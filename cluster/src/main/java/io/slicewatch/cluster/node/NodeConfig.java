@@ -5,7 +5,7 @@ import io.slicewatch.cluster.control.balance.Sizing;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.map.Settings;
 import java.util.Comparator;
 import java.util.List;
@@ -52,7 +52,7 @@ public record NodeConfig(
     /** The cluster's first map, or null for a node that is not among its first voters. */
     @Nullable ClusterMap firstMapFor(int node) {
       List<Member> sorted = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
-      List<Seat> seats = Voters.choose(sorted, List.of());
+      List<VoterSeat> seats = Voters.choose(sorted, List.of());
       if (seats.stream().noneMatch(seat -> seat.node() == node)) {
         return null;
       }

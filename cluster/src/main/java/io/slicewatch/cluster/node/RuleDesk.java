@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Reply.RuleOutcome;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -19,7 +19,7 @@ import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.TeamNames;
-import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.RuleWarnings;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import java.time.Duration;
@@ -56,7 +56,7 @@ public final class RuleDesk implements Actor {
   public record Prepare(ClusterMap map) implements Message {}
 
   /** From the agent: an operator's request, with the newest map and its own monotonic time. */
-  public record Apply(Address caller, Request.ApplyRules request, ClusterMap map, long sinceNs)
+  public record Apply(Address caller, OperatorRequest.ApplyRules request, ClusterMap map, long sinceNs)
       implements Message {}
 
   /** A request that has been merged into the files of a map's newest change, and compiled. */
@@ -103,7 +103,7 @@ public final class RuleDesk implements Actor {
       }
       case Apply apply when queue.size() >= MOST_QUEUED ->
           context.send(
-              apply.caller, new Reply.Refused("too many changes of rules are waiting", true));
+              apply.caller, new OperatorReply.Refused("too many changes of rules are waiting", true));
       case Apply apply -> queue.add(apply);
       case LaneMessage.Past lane when job != null && job.lanesAwaited.remove(lane.lane()) -> {
         Map<String, Long> used = job.firstUseNs;
@@ -113,13 +113,13 @@ public final class RuleDesk implements Actor {
         }
       }
       case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
-      case Reply.InForce done when job != null ->
+      case OperatorReply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
-      case Reply.Overtaken _ when job != null -> {
+      case OperatorReply.Overtaken _ when job != null -> {
         queue.addFirst(job.apply);
         job = null;
       }
-      case Reply.Refused refused when job != null -> finish(job, refused);
+      case OperatorReply.Refused refused when job != null -> finish(job, refused);
       default -> {}
     }
     startNext();
@@ -128,16 +128,16 @@ public final class RuleDesk implements Actor {
   private void startNext() {
     while (job == null && !queue.isEmpty()) {
       Apply apply = queue.remove();
-      if (context.monotonicNs() - apply.sinceNs > Errands.PATIENCE_NS) {
+      if (context.monotonicNs() - apply.sinceNs > ForwardedRequests.PATIENCE_NS) {
         // Its caller has gone on to another node, and may have applied newer files since.
-        context.send(apply.caller, new Reply.Refused("this node could not apply it in time", true));
+        context.send(apply.caller, new OperatorReply.Refused("this node could not apply it in time", true));
         continue;
       }
       try {
         start(apply);
       } catch (RuleException | RuleFileMerge.BadRequest bad) {
         job = null;
-        context.send(apply.caller, new Reply.Refused(String.valueOf(bad.getMessage()), false));
+        context.send(apply.caller, new OperatorReply.Refused(String.valueOf(bad.getMessage()), false));
       }
     }
   }
@@ -152,7 +152,7 @@ public final class RuleDesk implements Actor {
           "the newest change is %d, and if_change is %d. Read the rules again"
               .formatted(newest, expected);
       // A node whose map is behind cannot tell yet.
-      context.send(apply.caller, new Reply.Refused(why, newest < expected));
+      context.send(apply.caller, new OperatorReply.Refused(why, newest < expected));
       return;
     }
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
@@ -160,7 +160,7 @@ public final class RuleDesk implements Actor {
         apply.map.changes().getLast().ruleFiles(), map.changes().getLast().ruleFiles())) {
       // Its caller may be the one who made that edit. One who is still waiting tries again.
       context.send(
-          apply.caller, new Reply.Refused("another request has just changed these files", true));
+          apply.caller, new OperatorReply.Refused("another request has just changed these files", true));
       return;
     }
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
@@ -169,34 +169,34 @@ public final class RuleDesk implements Actor {
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
     bounds.check(apply.request.author().team(), map.settings(), before, started.rules);
     replaced.checkRoom(programs.latest(map), RuleChange.between(before, started.rules));
-    Request change = changeFor(started);
+    OperatorRequest change = changeFor(started);
     job = started;
-    List<Hazard> hazards = new ArrayList<>();
+    List<ChangeHazard> hazards = new ArrayList<>();
     if (!apply.request.prune()) {
-      hazards.add(Hazard.ofDisplacing(merge.displacedRules(before, started.rules)));
+      hazards.add(ChangeHazard.ofDisplacing(merge.displacedRules(before, started.rules)));
     }
     if (!apply.request.fresh()) {
-      hazards.add(Hazard.ofLosingKeys(programs.latest(map), before, started.rules));
-      hazards.add(Hazard.ofRepeatingTimers(programs.latest(map), before, started.rules));
+      hazards.add(ChangeHazard.ofLosingKeys(programs.latest(map), before, started.rules));
+      hazards.add(ChangeHazard.ofRepeatingTimers(programs.latest(map), before, started.rules));
     }
     hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
     ruleOut(hazards, started, change);
   }
 
   /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */
-  private void ruleOut(List<Hazard> hazards, Job started, Request change) {
+  private void ruleOut(List<ChangeHazard> hazards, Job started, OperatorRequest change) {
     if (hazards.isEmpty()) {
       proceed(started, change);
       return;
     }
-    Hazard hazard = hazards.removeFirst();
+    ChangeHazard hazard = hazards.removeFirst();
     Consumer<InstanceCheck.Finding> decide =
         finding -> {
           instanceCheck = null;
           if (finding == InstanceCheck.Finding.NONE) {
             ruleOut(hazards, started, change);
           } else {
-            finish(started, new Reply.Refused(hazard.refusal(finding), false));
+            finish(started, new OperatorReply.Refused(hazard.refusal(finding), false));
             startNext();
           }
         };
@@ -205,7 +205,7 @@ public final class RuleDesk implements Actor {
   }
 
   /** Asks the leader for the change, or in a dry run the lanes for their past. */
-  private void proceed(Job started, Request change) {
+  private void proceed(Job started, OperatorRequest change) {
     if (!started.apply.request.dryRun()) {
       context.send(Address.agent(context.self().node()), change);
       return;
@@ -243,7 +243,7 @@ public final class RuleDesk implements Actor {
     }
   }
 
-  private Request changeFor(Job started) {
+  private OperatorRequest changeFor(Job started) {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
     RuleEdit edit = RuleEdit.between(started.before, started.rules);
@@ -260,7 +260,7 @@ public final class RuleDesk implements Actor {
             .filter(each -> each.kind() != RuleChange.Kind.UNCHANGED)
             .map(RuleChange::rule)
             .toList();
-    return new Request.ChangeRules(
+    return new OperatorRequest.ChangeRules(
         files, started.apply.request.fresh(), small ? edit : null, edited, last.number(), revision);
   }
 
@@ -273,12 +273,12 @@ public final class RuleDesk implements Actor {
           job,
           job.lanesAwaited.isEmpty()
               ? dryRun(job)
-              : new Reply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
+              : new OperatorReply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
       startNext();
     }
   }
 
-  private Reply dryRun(Job done) {
+  private OperatorReply dryRun(Job done) {
     Set<String> past =
         done.apply.request.fresh()
             ? Set.of()
@@ -286,12 +286,12 @@ public final class RuleDesk implements Actor {
     return applied(done, done.base.changes().getLast().number() + 1, 0, past);
   }
 
-  private void finish(Job done, Reply reply) {
+  private void finish(Job done, OperatorReply reply) {
     context.send(done.apply.caller, reply);
     job = null;
   }
 
-  private Reply applied(Job done, int change, long effectiveNs, Set<String> typesBefore) {
+  private OperatorReply applied(Job done, int change, long effectiveNs, Set<String> typesBefore) {
     Program present = programs.of(done.base, done.base.inForce().number());
     Map<String, Boolean> hasPast = new HashMap<>();
     for (Rule rule : done.rules.rules()) {
@@ -304,7 +304,7 @@ public final class RuleDesk implements Actor {
     List<String> warnings =
         done.rules.rules().stream()
             .filter(rule -> done.merge.given().contains(rule.place().file()))
-            .flatMap(rule -> Warnings.of(rule).stream())
+            .flatMap(rule -> RuleWarnings.of(rule).stream())
             .collect(Collectors.toCollection(ArrayList::new));
     outcomes.stream()
         .filter(each -> each.kind() == RuleOutcome.Kind.UNCHANGED)
@@ -312,7 +312,7 @@ public final class RuleDesk implements Actor {
         .filter(done.base.inForce().suspended()::containsKey)
         .forEach(rule -> warnings.add("warning: " + rule + ": it stays suspended"));
     warnings.addAll(SieveWarnings.of(present, done.rules));
-    return new Reply.Applied(
+    return new OperatorReply.Applied(
         change,
         effectiveNs,
         outcomes,

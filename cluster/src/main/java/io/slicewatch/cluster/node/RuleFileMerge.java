@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.TeamNames;
@@ -39,7 +39,7 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
    *
    * @throws BadRequest if a file is blank, or a name is unknown or stands for several files
    */
-  static RuleFileMerge of(Map<String, String> present, Request.ApplyRules request) {
+  static RuleFileMerge of(Map<String, String> present, OperatorRequest.ApplyRules request) {
     Map<String, String> given = byBaseName(request.ruleFiles());
     Map<String, String> files = new TreeMap<>(present);
     for (String name : request.remove()) {

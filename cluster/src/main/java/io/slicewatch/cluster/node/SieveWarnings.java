@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.engine.paths.Obstacles;
+import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -21,7 +21,7 @@ final class SieveWarnings {
     List<RuleVersion> versions = Program.of(history, present.seed()).rules();
     List<String> warnings = new ArrayList<>();
     for (RuleVersion rule : versions.subList(present.rules().size(), versions.size())) {
-      String obstacle = Obstacles.ofRule(rule.written());
+      String obstacle = SieveObstacles.ofRule(rule.written());
       if (obstacle != null) {
         warnings.add(
             "warning: %s: the sieve takes none of its steps, since %s"

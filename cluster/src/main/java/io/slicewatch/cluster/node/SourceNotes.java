@@ -5,7 +5,7 @@ import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ final class SourceNotes {
 
   /** One sentence for each change that a running source may not be ready for. */
   static List<String> of(Program present, RuleSet next) {
-    List<EventType> affected =
+    List<RoutedType> affected =
         next.declarations().values().stream()
             .filter(event -> !present.typesNamed(event.name()).isEmpty())
             .map(event -> present.latestType(event.name()))
@@ -37,7 +37,7 @@ final class SourceNotes {
     return notes;
   }
 
-  private static void compare(EventType before, EventType after, List<String> notes) {
+  private static void compare(RoutedType before, RoutedType after, List<String> notes) {
     EventDeclaration event = after.declaration();
     if (!event.spelling().equals(before.declaration().spelling())) {
       notes.add(

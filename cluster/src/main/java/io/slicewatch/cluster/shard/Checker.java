@@ -52,14 +52,14 @@ final class Checker {
 
   private static final long FAR_NS = TimeUnit.MINUTES.toNanos(10);
 
-  private final Home home;
+  private final ShardSite site;
   private final Parts parts;
-  private final Intake intake;
+  private final ShardIntake intake;
   private final LossWaits lossWaits;
   private final TwinDigests digests;
   private final LoadSample sample;
   private final Scouting scouting;
-  private final Pace pace;
+  private final TurnPace pace;
   private final StormTurns stormTurns;
 
   private final Runnable reload;
@@ -70,34 +70,34 @@ final class Checker {
   private boolean closed;
 
   /** {@code reload} must close this, and get the state anew. */
-  Checker(Home home, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload) {
+  Checker(ShardSite site, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload) {
     this.reload = reload;
-    this.home = home;
+    this.site = site;
     this.digests = digests;
     digests.setUpgrade(state.stream().mapToLong(Part::upgrade).max().orElseThrow());
     this.sample = sample;
-    this.scouting = new Scouting(home);
-    this.pace = new Pace(home);
-    this.parts = new Parts(home, state.stream().map(Part::engine).toList());
-    this.stormTurns = new StormTurns(home, parts, scouting, digests);
+    this.scouting = new Scouting(site);
+    this.pace = new TurnPace(site);
+    this.parts = new Parts(site, state.stream().map(Part::engine).toList());
+    this.stormTurns = new StormTurns(site, parts, scouting, digests);
 
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
     }
-    this.intake = new Intake(home, offsets, () -> turnAfter(0), parts);
-    this.lossWaits = new LossWaits(home, intake, parts, this::hasJudgedAll);
+    this.intake = new ShardIntake(site, offsets, () -> turnAfter(0), parts);
+    this.lossWaits = new LossWaits(site, intake, parts, this::hasJudgedAll);
   }
 
   void take(List<Delivery> deliveries) {
     Runnable taking =
         () -> {
           if (scouting.isOut()) {
-            home.mishaps.scoutAtWork();
+            site.crashes.scoutAtWork();
           }
           deliveries.forEach(this::take);
         };
-    if (home.mishaps.finishes(taking)) {
+    if (site.crashes.finishes(taking)) {
       turnAfter(0);
     } else {
       reload.run();
@@ -124,8 +124,8 @@ final class Checker {
     // Every copy gives it the same ID, so that one dismissal ends it everywhere.
     long id = Hashing.komihash5_0().hashLongLongToLong(lane, loss.endOffset()) | 1;
     long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
-    List<String> types = home.typeNames();
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+    List<String> types = site.typeNames();
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       if (parts.cutNs(rule) < untilNs) {
         scouting.close();
         long fromNs = Math.max(0, parts.cutNs(rule) + 1);
@@ -140,7 +140,7 @@ final class Checker {
   }
 
   void mapChanged() {
-    parts.setProgram(home.program());
+    parts.setProgram(site.program());
     intake.mapChanged();
     scouting.mapChanged();
     pace.mapChanged();
@@ -149,26 +149,26 @@ final class Checker {
   private void turnAfter(long delayNs) {
     if (turn == null && !closed) {
       turn =
-          home.context.schedule(Math.max(delayNs, pace.restNs()), () -> home.measured(this::turn));
+          site.context.schedule(Math.max(delayNs, pace.restNs()), () -> site.measured(this::turn));
     }
   }
 
   private void turn() {
     turn = null;
-    long startNs = home.context.monotonicNs();
+    long startNs = site.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
-    long[] beforeNs = new long[home.program().rules().size()];
+    long[] beforeNs = new long[site.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
-    boolean full = home.isBackedUp();
+    boolean full = site.isBackedUp();
     boolean merging = false;
     hasWorkLeft = false;
-    if (home.storms.startTurn(full)) {
-      if (!home.mishaps.finishes(() -> work(frontiers, full, startNs))) {
+    if (site.storms.startTurn(full)) {
+      if (!site.crashes.finishes(() -> work(frontiers, full, startNs))) {
         reload.run();
         return;
       }
       merging = parts.merge();
-      home.publisher.flush();
+      site.publisher.flush();
     }
     boolean more = merging || hasWorkLeft;
     long progressNs = Long.MAX_VALUE;
@@ -206,7 +206,7 @@ final class Checker {
     stormTurns.start();
     for (Engine engine : parts.engines()) {
       for (IntToLongFunction stopsNs :
-          home.mishaps.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
+          site.crashes.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
         hasWorkLeft |=
             intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
                 && (parts.crowds(engine).isAnyInside() || engine.isBusy());
@@ -223,9 +223,9 @@ final class Checker {
    * that is gone, a rule that is to be removed is given up at once.
    */
   private boolean seeksRelief() {
-    boolean isOverrun = home.services.rowBudget().isOverrun();
+    boolean isOverrun = site.services.rowBudget().isOverrun();
     boolean isAhead = leastCutNs() < intake.reliefNs();
-    for (RuleVersion rule : home.program().rules()) {
+    for (RuleVersion rule : site.program().rules()) {
       int index = rule.index();
       if (rule.untilNs() != Long.MAX_VALUE && parts.cutNs(index) < rule.untilNs()) {
         isAhead = true;
@@ -258,14 +258,14 @@ final class Checker {
 
   private boolean hasJudgedAll() {
     Frontiers frontiers = intake.frontiers();
-    return IntStream.range(0, home.program().rules().size())
+    return IntStream.range(0, site.program().rules().size())
         .allMatch(
             rule -> parts.cutNs(rule) >= frontiers.ofRule(rule) || awaitsRacers(rule, frontiers));
   }
 
   private long leastCutNs() {
     long leastNs = Long.MAX_VALUE;
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       leastNs = Math.min(leastNs, parts.cutNs(rule));
     }
     return leastNs;
@@ -285,7 +285,7 @@ final class Checker {
     long leftNs = limitNs - cutNs;
     long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : STEP_NS;
     long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(usualNs, leftNs / STEPS_WHEN_FAR));
-    stepNs = Math.min(stepNs, home.storms.stepNs(engine.program().rule(rule).name()));
+    stepNs = Math.min(stepNs, site.storms.stepNs(engine.program().rule(rule).name()));
     return leftNs > FAR_NS
         ? cutNs + stepNs
         : Math.min(cutNs + stepNs, TwinDigests.nextStopNs(cutNs));
@@ -316,7 +316,7 @@ final class Checker {
 
     @Override
     public void starting(BitSet rules, long stopNs) {
-      home.mishaps.atWork(rules, engine.cutNs(rules.nextSetBit(0)), stopNs);
+      site.crashes.atWork(rules, engine.cutNs(rules.nextSetBit(0)), stopNs);
     }
 
     @Override
@@ -370,19 +370,19 @@ final class Checker {
    */
   StateWriter save(PositionRange range) {
     long leastCutNs = Math.min(intake.frontiers().commonNs(), leastCutNs());
-    List<byte[]> verdicts = home.unpublished();
+    List<byte[]> verdicts = site.unpublished();
     StateHeader header =
         new StateHeader(
             StateHeader.VERSION,
             range.first(),
             range.last(),
-            home.change(),
+            site.change(),
             intake.offsets(),
             leastCutNs,
             verdicts.size(),
             intake.busyBytes(),
             digests.upgrade(),
-            home.map().settings().clusterId());
+            site.map().settings().clusterId());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 
@@ -395,11 +395,11 @@ final class Checker {
     return stormTurns.shares;
   }
 
-  Intake intake() {
+  ShardIntake intake() {
     return intake;
   }
 
-  /** See {@link Pace#setGivingPiece}. A rest that is no longer of use ends at once. */
+  /** See {@link TurnPace#setGivingPiece}. A rest that is no longer of use ends at once. */
   void setGivingPiece(boolean isGiving) {
     if (pace.setGivingPiece(isGiving) && turn != null) {
       turn.cancel();
@@ -408,7 +408,7 @@ final class Checker {
     }
   }
 
-  Pace pace() {
+  TurnPace pace() {
     return pace;
   }
 
@@ -426,7 +426,7 @@ final class Checker {
    * no more, so that its twin carries on alone or the lanes refuse events.
    */
   boolean isOutOfMemory() {
-    return home.services.rowBudget().isExhausted();
+    return site.services.rowBudget().isExhausted();
   }
 
   /** Whether the copy is as far as any other could be. */

@@ -30,19 +30,19 @@ final class CheckpointFile {
   private final DiskFile file;
   private long position;
 
-  CheckpointFile(Home home, long number) {
-    this.copy = home.copy.id();
+  CheckpointFile(ShardSite site, long number) {
+    this.copy = site.copy.id();
     this.number = number;
-    this.file = home.context.disk().open(path(home, number));
+    this.file = site.context.disk().open(path(site, number));
   }
 
-  private static String path(Home home, long number) {
-    return "%s/%016x%s".formatted(home.folder(), number, SUFFIX);
+  private static String path(ShardSite site, long number) {
+    return "%s/%016x%s".formatted(site.folder(), number, SUFFIX);
   }
 
   /** The numbers of a copy's checkpoint files, oldest first. */
-  static List<Long> list(Home home) {
-    return home.context.disk().list(home.folder()).stream()
+  static List<Long> list(ShardSite site) {
+    return site.context.disk().list(site.folder()).stream()
         .filter(name -> name.matches(NAME))
         .map(name -> Long.parseLong(name, 0, 16, 16))
         .toList();
@@ -65,9 +65,9 @@ final class CheckpointFile {
   }
 
   /** Removes the copy's other checkpoints. */
-  void removeOthers(Home home) {
-    Disk disk = home.context.disk();
-    list(home).stream().filter(other -> other != number).forEach(n -> disk.delete(path(home, n)));
+  void removeOthers(ShardSite site) {
+    Disk disk = site.context.disk();
+    list(site).stream().filter(other -> other != number).forEach(n -> disk.delete(path(site, n)));
   }
 
   void append(byte[] chunk) {

@@ -33,7 +33,7 @@ final class Checkpoints {
 
   private record Writing(StateWriter state, CheckpointFile file, boolean caughtUp) {}
 
-  private final Home home;
+  private final ShardSite site;
   private final Checker checker;
   private final Runnable afterEach;
   private long nextNumber;
@@ -51,13 +51,13 @@ final class Checkpoints {
 
   private boolean closed;
 
-  Checkpoints(Home home, Checker checker, Runnable afterEach) {
-    this.home = home;
+  Checkpoints(ShardSite site, Checker checker, Runnable afterEach) {
+    this.site = site;
     this.checker = checker;
     this.afterEach = afterEach;
-    List<Long> numbers = CheckpointFile.list(home);
+    List<Long> numbers = CheckpointFile.list(site);
     this.nextNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
-    this.startedNs = home.context.monotonicNs();
+    this.startedNs = site.context.monotonicNs();
   }
 
   /** Starts a checkpoint if one is due. */
@@ -67,47 +67,47 @@ final class Checkpoints {
         && isDue()
         && checker.makeWayForSave()
         && hasRoom()) {
-      startedNs = home.context.monotonicNs();
+      startedNs = site.context.monotonicNs();
       entryBytesAtStart = checker.intake().entryBytes();
-      stretch = home.context.random().nextDouble(0.8, 1.2);
-      CheckpointFile file = new CheckpointFile(home, nextNumber++);
-      writing = new Writing(checker.save(home.range), file, checker.isCaughtUp());
+      stretch = site.context.random().nextDouble(0.8, 1.2);
+      CheckpointFile file = new CheckpointFile(site, nextNumber++);
+      writing = new Writing(checker.save(site.range), file, checker.isCaughtUp());
       writeSome(writing);
     }
   }
 
   private boolean hasRoom() {
     expectSize();
-    return home.services.diskBudget().claim(home.copy.id(), home.context.disk().freeBytes());
+    return site.services.diskBudget().claim(site.copy.id(), site.context.disk().freeBytes());
   }
 
   /** A checkpoint is no larger than the state that it is made of. */
   private void expectSize() {
-    home.services.diskBudget().expect(home.copy.id(), checker.parts().stateBytes());
+    site.services.diskBudget().expect(site.copy.id(), checker.parts().stateBytes());
   }
 
   private boolean isDue() {
     if ((synced == null || !synced.caughtUp()) && checker.isCaughtUp()) {
       return true;
     }
-    double ageNs = (home.context.monotonicNs() - startedNs) / stretch;
+    double ageNs = (site.context.monotonicNs() - startedNs) / stretch;
     double grownBytes = (checker.intake().entryBytes() - entryBytesAtStart) / stretch;
     long stateBytes =
         (synced == null ? checker.parts().stateBytes() : lastingBytes)
-            * home.map().shards().size()
+            * site.map().shards().size()
             / 2;
     boolean isCheap = lastingBytes <= ageNs / SECOND_NS * CHEAP_BYTES_PER_SECOND;
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && (isCheap || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
-            || (ageNs >= MIN_PERIOD_NS && home.services.sources().isPressing(home.copy.id()))
-            || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
+            || (ageNs >= MIN_PERIOD_NS && site.services.sources().isPressing(site.copy.id()))
+            || (ageNs >= LOW_DISK_PERIOD_NS && site.services.diskBudget().clusterIsLow());
     if (!due) {
       return false;
     }
-    long rank = home.twins().stream().filter(twin -> twin.id() < home.copy.id()).count();
-    return (home.services.clock().nowNs() / SECOND_NS + rank) % 2 == 0;
+    long rank = site.twins().stream().filter(twin -> twin.id() < site.copy.id()).count();
+    return (site.services.clock().nowNs() / SECOND_NS + rank) % 2 == 0;
   }
 
   private void writeSome(Writing current) {
@@ -133,13 +133,13 @@ final class Checkpoints {
     }
     writing = null;
     done.file.close();
-    done.file.removeOthers(home);
-    home.services.diskBudget().finished(home.copy.id());
+    done.file.removeOthers(site);
+    site.services.diskBudget().finished(site.copy.id());
     sizeBytes = done.file.sizeBytes();
     lastingBytes = sizeBytes - done.state.verdictBytes;
     StateHeader header = done.state.header;
     boolean caughtUp = done.caughtUp || (synced != null && synced.caughtUp());
-    synced = new CopyCheckpointed(home.copy.id(), header.offsets(), header.leastCutNs(), caughtUp);
+    synced = new CopyCheckpointed(site.copy.id(), header.offsets(), header.leastCutNs(), caughtUp);
     report();
     afterEach.run();
   }
@@ -148,13 +148,13 @@ final class Checkpoints {
   void report() {
     expectSize();
     if (synced != null) {
-      home.context.send(Address.agent(home.copy.node()), synced);
+      site.context.send(Address.agent(site.copy.node()), synced);
     }
   }
 
   /** The time since the newest checkpoint was started, or -1 if none of this life is synced. */
   long ageNs() {
-    return synced == null ? -1 : home.context.monotonicNs() - startedNs;
+    return synced == null ? -1 : site.context.monotonicNs() - startedNs;
   }
 
   /** The offsets that it has reported last. */
@@ -168,7 +168,7 @@ final class Checkpoints {
 
   void close() {
     closed = true;
-    home.services.diskBudget().forget(home.copy.id());
+    site.services.diskBudget().forget(site.copy.id());
     if (writing != null) {
       writing.state.close();
       writing.file.close();

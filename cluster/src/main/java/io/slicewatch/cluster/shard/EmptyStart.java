@@ -19,22 +19,22 @@ import org.jspecify.annotations.Nullable;
  * <p>The notices of gaps that are still open may have been trimmed too, so it asks each lane first.
  */
 final class EmptyStart {
-  private final Home home;
+  private final ShardSite site;
   private final PositionRange range;
   private final Map<Integer, Long> offsets = new TreeMap<>();
   private final Map<Integer, LaneMessage.OpenGaps> answers = new TreeMap<>();
 
-  EmptyStart(Home home, PositionRange range) {
-    this.home = home;
+  EmptyStart(ShardSite site, PositionRange range) {
+    this.site = site;
     this.range = range;
-    home.map().lanes().forEach(lane -> offsets.put(lane.id(), lane.trimOffset()));
+    site.map().lanes().forEach(lane -> offsets.put(lane.id(), lane.trimOffset()));
   }
 
   /** Asks the lanes that have not answered. */
   void ask() {
     offsets.forEach((lane, offset) -> {
       if (!answers.containsKey(lane)) {
-        home.context.send(home.map().log(lane).primary(), new LaneMessage.AskGaps(offset));
+        site.context.send(site.map().log(lane).primary(), new LaneMessage.AskGaps(offset));
       }
     });
   }
@@ -46,20 +46,20 @@ final class EmptyStart {
   }
 
   private Part start() {
-    Shard.LOG.warn("{} starts {} again with a gap, as no running node has its state", home, range);
+    Shard.LOG.warn("{} starts {} again with a gap, as no running node has its state", site, range);
     long untilNs =
         answers.values().stream().mapToLong(LaneMessage.OpenGaps::untilNs).max().orElseThrow();
-    long id = home.context.random().nextLong(1, Long.MAX_VALUE);
-    Gap forgotten = new Gap(id, Gap.SEVERAL_SOURCES, home.typeNames(), 0, Gap.Reason.FORGOTTEN);
+    long id = site.context.random().nextLong(1, Long.MAX_VALUE);
+    Gap forgotten = new Gap(id, Gap.SEVERAL_SOURCES, site.typeNames(), 0, Gap.Reason.FORGOTTEN);
     BitSet rules = new BitSet();
-    rules.set(0, home.program().rules().size());
-    Engine engine = home.newEngine(range);
+    rules.set(0, site.program().rules().size());
+    Engine engine = site.newEngine(range);
     engine.apply(new GapNotice.Stretch(0, forgotten, untilNs), rules);
     for (LaneMessage.OpenGaps answer : answers.values()) {
       answer.gaps().forEach(gap -> engine.apply(new GapNotice.Opened(0, gap), rules));
       new TreeMap<>(answer.sampledUntilNs())
           .forEach((type, endNs) -> {
-            long gapId = home.context.random().nextLong(1, Long.MAX_VALUE);
+            long gapId = site.context.random().nextLong(1, Long.MAX_VALUE);
             Gap sampled = new Gap(gapId, Gap.SEVERAL_SOURCES, List.of(type), 0, Gap.Reason.SAMPLED);
             engine.apply(new GapNotice.Stretch(0, sampled, endNs), rules);
           });

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.Collection;
@@ -31,7 +31,7 @@ final class Frontiers {
     if (wait.frontierNs < commonNs) {
       overdue.merge(wait.type, wait.frontierNs, Math::min);
     }
-    for (EventType type : program.typesNamed(wait.type)) {
+    for (RoutedType type : program.typesNamed(wait.type)) {
       for (Route route : type.routes()) {
         int rule = route.rule().index();
         if (wait.frontierNs < route.untilNs() && wait.frontierNs < ofRule(rule)) {

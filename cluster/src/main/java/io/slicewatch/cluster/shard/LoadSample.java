@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.feed.EventSample;
-import io.slicewatch.cluster.feed.Step;
+import io.slicewatch.cluster.feed.SampledStep;
 import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;
@@ -34,12 +34,12 @@ final class LoadSample {
   /** What the sample says. See {@link ShardLoad}. */
   record Summary(List<Long> work, List<HotKey> hotKeys) {}
 
-  private final Home home;
+  private final ShardSite site;
   private final EventSample<Sampled> sample;
 
-  LoadSample(Home home) {
-    this.home = home;
-    this.sample = new EventSample<>(MAX_EVENTS, home.context.random());
+  LoadSample(ShardSite site) {
+    this.site = site;
+    this.sample = new EventSample<>(MAX_EVENTS, site.context.random());
   }
 
   void offer(Program program, EventBlock block, BitSet rules) {
@@ -57,20 +57,20 @@ final class LoadSample {
   }
 
   private Sampled sample(Program program, EventBlock block, int event, BitSet rules) {
-    EventType type = program.type(block.type(event));
+    RoutedType type = program.type(block.type(event));
     byte[] bytes = block.bytes(event);
-    long incarnation = home.sources.incarnation(block.source(event));
+    long incarnation = site.sources.incarnation(block.source(event));
     long hash = Positions.eventHash(incarnation, block.sequence(event));
     boolean keysOnly = block.flags(event) != 0;
-    List<Step> steps =
-        Step.of(program, type, block.timeNs(event), hash, bytes, block.offset(event), keysOnly);
+    List<SampledStep> steps =
+        SampledStep.of(program, type, block.timeNs(event), hash, bytes, block.offset(event), keysOnly);
     steps.removeIf(step ->
         !rules.get(step.route().rule().index())
-            || !home.range.overlaps(step.first(), step.route().lastPosition(step.first())));
+            || !site.range.overlaps(step.first(), step.route().lastPosition(step.first())));
     return new Sampled(
         steps.stream()
             .mapToLong(
-                step -> home.range.contains(step.first()) ? step.first() : home.range.first())
+                step -> site.range.contains(step.first()) ? step.first() : site.range.first())
             .toArray(),
         steps.stream()
             .filter(step -> step.keyOffset() >= 0)
@@ -89,7 +89,7 @@ final class LoadSample {
         events.stream()
             .flatMap(each -> Arrays.stream(each.positions).boxed())
             .collect(Collectors.toList());
-    Collections.shuffle(steps, home.context.random());
+    Collections.shuffle(steps, site.context.random());
     List<Long> work = List.copyOf(steps.subList(0, Math.min(steps.size(), MAX_EVENTS)));
     return new Summary(work, hotKeys(events, eventsPerSecond));
   }

@@ -18,8 +18,8 @@ final class LossWaits {
   /** A copy that gets no further, as when another lane is down, goes on with the wider gap. */
   private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private final Home home;
-  private final Intake intake;
+  private final ShardSite site;
+  private final ShardIntake intake;
   private final Parts parts;
   private final BooleanSupplier hasJudgedAll;
   private final Map<Integer, Long> lostFromByLane = new HashMap<>();
@@ -27,8 +27,8 @@ final class LossWaits {
   private long movedNs;
 
   /** {@code hasJudgedAll} tells whether every rule is as far as its frontier lets it be. */
-  LossWaits(Home home, Intake intake, Parts parts, BooleanSupplier hasJudgedAll) {
-    this.home = home;
+  LossWaits(ShardSite site, ShardIntake intake, Parts parts, BooleanSupplier hasJudgedAll) {
+    this.site = site;
     this.intake = intake;
     this.parts = parts;
     this.hasJudgedAll = hasJudgedAll;
@@ -51,10 +51,10 @@ final class LossWaits {
 
   private boolean isGettingOn() {
     long sum = 0;
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       sum += parts.cutNs(rule);
     }
-    long nowNs = home.context.monotonicNs();
+    long nowNs = site.context.monotonicNs();
     movedNs = sum == sumOfCuts ? movedNs : nowNs;
     sumOfCuts = sum;
     return nowNs - movedNs < PATIENCE_NS;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Parts {
   private static final int CHUNKS_PER_TURN = 8;
 
-  private final Home home;
+  private final ShardSite site;
   private List<Engine> engines;
   private final IdentityHashMap<Engine, Crowds> crowds = new IdentityHashMap<>();
   private @Nullable Pouring pouring;
@@ -41,12 +41,12 @@ final class Parts {
     }
   }
 
-  Parts(Home home, List<Engine> engines) {
-    this.home = home;
+  Parts(ShardSite site, List<Engine> engines) {
+    this.site = site;
     this.engines = engines;
-    setProgram(home.program());
-    engines.forEach(home.mishaps::abandonCulprits);
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+    setProgram(site.program());
+    engines.forEach(site.crashes::abandonCulprits);
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       if (limitNs(rule) == Engine.ABANDONED && !isWhole()) {
         abandon(rule);
       }
@@ -95,7 +95,7 @@ final class Parts {
 
   Engine whole() {
     if (!isWhole()) {
-      throw new IllegalStateException(home + " is still merging");
+      throw new IllegalStateException(site + " is still merging");
     }
     return engines.getFirst();
   }
@@ -150,13 +150,13 @@ final class Parts {
     if (isWhole()) {
       return false;
     }
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       if (cutNs(rule) != limitNs(rule)) {
         return false;
       }
     }
     if (pouring == null) {
-      pouring = new Pouring(home.newEngine(home.range), engines);
+      pouring = new Pouring(site.newEngine(site.range), engines);
     }
     for (int i = 0; i < CHUNKS_PER_TURN && !pouring.snapshots.isEmpty(); i++) {
       byte[] chunk = pouring.snapshots.getFirst().nextChunk();

@@ -25,7 +25,7 @@ final class Reports {
   /** Credit rises in steps, so the speed that an operator sees is a mean over about 20 s. */
   private static final double WEIGHT_OF_LAST_SPEED = 0.1;
 
-  private final Home home;
+  private final ShardSite site;
   private final Checker checker;
   private final LoadSample sample;
   private long lastNs;
@@ -36,20 +36,20 @@ final class Reports {
   private long lastBackloggedNs;
   private List<HotKey> hotKeys = List.of();
 
-  Reports(Home home, Checker checker, LoadSample sample) {
-    this.home = home;
+  Reports(ShardSite site, Checker checker, LoadSample sample) {
+    this.site = site;
     this.checker = checker;
     this.sample = sample;
-    this.lastNs = home.context.monotonicNs();
-    this.lastCpuNs = home.cpuNs();
+    this.lastNs = site.context.monotonicNs();
+    this.lastCpuNs = site.cpuNs();
     this.lastBackloggedNs = checker.pace().backloggedNs();
   }
 
   /** The load since the last call. */
   ShardLoad load() {
-    long nowNs = home.context.monotonicNs();
+    long nowNs = site.context.monotonicNs();
     double elapsedNs = Math.max(1, nowNs - lastNs);
-    double cores = (home.cpuNs() - lastCpuNs) / elapsedNs;
+    double cores = (site.cpuNs() - lastCpuNs) / elapsedNs;
     double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
     long lagNs = lagNs();
     double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
@@ -61,14 +61,14 @@ final class Reports {
     lastLagNs = lagNs;
     lastBackloggedNs = checker.pace().backloggedNs();
     lastNs = nowNs;
-    lastCpuNs = home.cpuNs();
+    lastCpuNs = site.cpuNs();
     lastEvents = checker.intake().events();
     LoadSample.Summary steps = sample.summarize(eventsPerSecond);
     hotKeys = steps.hotKeys();
     Parts parts = checker.parts();
     long[] rows = parts.isWhole() ? parts.whole().sampleRows(ROW_SAMPLE) : new long[0];
     return new ShardLoad(
-        home.copy.id(),
+        site.copy.id(),
         cores,
         eventsPerSecond,
         parts.rows(),
@@ -77,11 +77,11 @@ final class Reports {
         speed,
         backlogShare,
         steps.work(),
-        LoadSample.split(rows, home.range),
+        LoadSample.split(rows, site.range),
         hotKeys,
         parts.isWhole() ? drained(parts.whole()) : List.of(),
         runawayStopsNs(),
-        home.change(),
+        site.change(),
         parts.isWhole()
             ? checker
                 .shares()
@@ -92,19 +92,19 @@ final class Reports {
                     (long) elapsedNs)
             : Map.of(),
         parts.isWhole()
-            ? checker.shares().useByRule(parts.whole().program(), home.map().settings())
+            ? checker.shares().useByRule(parts.whole().program(), site.map().settings())
             : Map.of());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
   private long lagNs() {
     long takenNs = Math.max(0, checker.intake().frontiers().commonNs());
-    return checker.lagNs() + Math.max(0, home.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
+    return checker.lagNs() + Math.max(0, site.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
   }
 
   private Map<Integer, Long> runawayStopsNs() {
     Map<Integer, Long> stopsNs = new TreeMap<>();
-    for (RuleVersion rule : home.program().rules()) {
+    for (RuleVersion rule : site.program().rules()) {
       long cutNs = checker.parts().cutNs(rule.index());
       if (rule.removedNs() != Long.MAX_VALUE
           && cutNs < rule.untilNs() - 1
@@ -126,9 +126,9 @@ final class Reports {
   }
 
   /** The status of a copy that has no state yet. */
-  static ShardStatus waiting(Home home, String phase) {
+  static ShardStatus waiting(ShardSite site, String phase) {
     return new ShardStatus(
-        home.copy.id(), phase, 0, 0, 0, 0, 0, 0, 0, 0, -1, 0, 0, 0, List.of(), List.of());
+        site.copy.id(), phase, 0, 0, 0, 0, 0, 0, 0, 0, -1, 0, 0, 0, List.of(), List.of());
   }
 
   ShardStatus status(Checkpoints checkpoints, TwinDigests digests) {
@@ -138,16 +138,16 @@ final class Reports {
     long leadNs = rules.stream().mapToLong(RuleStatus::cutNs).max().orElse(frontiers.commonNs());
     Inbox inbox = checker.intake().inbox();
     return new ShardStatus(
-        home.copy.id(),
+        site.copy.id(),
         phase(),
-        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
+        Math.max(0, site.services.clock().nowNs() - Math.max(0, leadNs)),
         meanSpeed,
         checker.intake().events(),
         parts.rows(),
         parts.bytes(),
         inbox.memoryBytes(),
         inbox.spilledBytes(),
-        home.publisher.unpublished().stream().mapToLong(Reports::countVerdicts).sum(),
+        site.publisher.unpublished().stream().mapToLong(Reports::countVerdicts).sum(),
         checkpoints.ageNs(),
         checkpoints.sizeBytes(),
         digests.compared(),
@@ -160,7 +160,7 @@ final class Reports {
     if (checker.isOutOfMemory()) {
       return "out of memory: add a node, or give this one more memory or disk. Or dismiss gaps, or remove a rule";
     }
-    for (RuleVersion rule : home.program().rules()) {
+    for (RuleVersion rule : site.program().rules()) {
       if (rule.untilNs() == Long.MAX_VALUE
           && checker.parts().cutNs(rule.index()) == Engine.ABANDONED) {
         return "not checking rule %s, which met an error in Slicewatch: remove or change the rule"

@@ -28,7 +28,7 @@ final class Scouting {
    */
   private static final long MAX_INPUT_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Home home;
+  private final ShardSite site;
   private final ScoutDuty duty = new ScoutDuty();
   private @Nullable Scout scout;
   private @Nullable Inbox inbox;
@@ -38,26 +38,26 @@ final class Scouting {
   private boolean toldOfStall;
   private long toldNs;
 
-  Scouting(Home home) {
-    this.home = home;
-    this.toldNs = home.context.monotonicNs();
+  Scouting(ShardSite site) {
+    this.site = site;
+    this.toldNs = site.context.monotonicNs();
     mapChanged();
   }
 
   void mapChanged() {
-    Stream<ShardCopy> me = home.map().shards().stream().filter(c -> c.id() == home.copy.id());
+    Stream<ShardCopy> me = site.map().shards().stream().filter(c -> c.id() == site.copy.id());
     isChosen =
-        Stream.concat(me, home.twins().stream())
-            .filter(copy -> copy.live() && home.map().isUp(copy.node()))
+        Stream.concat(me, site.twins().stream())
+            .filter(copy -> copy.live() && site.map().isUp(copy.node()))
             .min(Comparator.comparingLong(copy -> copy.id() * 0x9E37_79B9_7F4A_7C15L))
-            .filter(copy -> copy.id() == home.copy.id())
+            .filter(copy -> copy.id() == site.copy.id())
             .isPresent();
   }
 
   /** Ends a scout whose rule has rows beyond the cut that it reads from. Call it in every turn. */
   void endIfOvertaken(Parts parts) {
     if (isOut()
-        && IntStream.range(0, home.program().rules().size())
+        && IntStream.range(0, site.program().rules().size())
             .anyMatch(rule -> isOutFor(rule) && parts.isBeyondCut(rule))) {
       close();
     }
@@ -65,11 +65,11 @@ final class Scouting {
 
   /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
-    long nowNs = home.context.monotonicNs();
-    boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
+    long nowNs = site.context.monotonicNs();
+    boolean isWorthIt = frontiers.commonNs() > site.services.clock().nowNs() - MAX_INPUT_AGE_NS;
     boolean mayScout =
         isWorthIt
-            && home.mishaps.mayScout()
+            && site.crashes.mayScout()
             && parts.isWhole()
             && (isOut()
                 || (!parts.crowds(parts.whole()).isAnyInside() && duty.maySetOut(isChosen, nowNs)));
@@ -83,7 +83,7 @@ final class Scouting {
       inbox = current;
       current.setLatecomers(scout);
     }
-    home.mishaps.scoutAtWork();
+    site.crashes.scoutAtWork();
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
   }
 
@@ -99,26 +99,26 @@ final class Scouting {
         cutNs = Math.min(cutNs, Math.max(rule.fromNs(), engine.cutNs(rule.index())));
       }
     }
-    home.accept(found.decidedAt(cutNs), home.gapSuspectOf(found));
+    site.accept(found.decidedAt(cutNs), site.gapSuspectOf(found));
   }
 
   /** Tells the twin how a stall is going, and once that it is over. */
   void turned(long leastCutNs, long commonNs, boolean isCatchingUp) {
-    long nowNs = home.context.monotonicNs();
+    long nowNs = site.context.monotonicNs();
     isWaiting = hasRoomToWait && duty.isTwinGaining(nowNs);
     boolean isStalled = leastCutNs < commonNs - Scout.PATIENCE_NS;
     if (isStalled ? nowNs - toldNs >= PROGRESS_PERIOD_NS : toldOfStall) {
       toldNs = nowNs;
       toldOfStall = isStalled;
       Progress progress = new Progress(leastCutNs, isCatchingUp, isChosen, isOut());
-      for (ShardCopy twin : home.twins()) {
-        home.context.send(Address.shard(twin.node(), twin.id()), progress);
+      for (ShardCopy twin : site.twins()) {
+        site.context.send(Address.shard(twin.node(), twin.id()), progress);
       }
     }
   }
 
   void twinProgressed(Progress twin, long leastCutNs, long commonNs) {
-    duty.hear(twin, leastCutNs, home.context.monotonicNs());
+    duty.hear(twin, leastCutNs, site.context.monotonicNs());
     if (scout != null
         && twin.cutNs() > leastCutNs
         && twin.cutNs() >= commonNs - Scout.PATIENCE_NS) {
@@ -136,12 +136,12 @@ final class Scouting {
   }
 
   private boolean borrow(long changeBytes) {
-    MemoryBudget budget = home.services.rowBudget();
+    MemoryBudget budget = site.services.rowBudget();
     long spareBytes = budget.lend(changeBytes);
     // Only the engine's progress lets the scout free anything.
     hasRoomToWait = spareBytes > budget.lentBytes() / 8;
     if (spareBytes < 0 && changeBytes > 0) {
-      Shard.LOG.info("{} has no memory to look further ahead of an overdue source", home);
+      Shard.LOG.info("{} has no memory to look further ahead of an overdue source", site);
     }
     return spareBytes >= 0;
   }

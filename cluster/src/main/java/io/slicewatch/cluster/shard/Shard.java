@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its verdicts are a function of the lanes' logs alone, so it asks nobody's leave to publish
  * them, and any number of copies may cover a position at once. It first gets a state from {@link
- * Recovery}. Then {@link Intake} pulls from the lanes, {@link Checker} runs the engine, {@link
- * Checkpoints} saves it and {@link Donations} hands it to new copies.
+ * StateRecovery}. Then {@link ShardIntake} pulls from the lanes, {@link Checker} runs the engine, {@link
+ * Checkpoints} saves it and {@link StateSender} hands it to new copies.
  */
 public final class Shard implements Actor {
   static final Logger LOG = LoggerFactory.getLogger(Shard.class);
@@ -34,43 +34,43 @@ public final class Shard implements Actor {
 
   /** The parts of a copy that has its state. */
   private record Running(
-      Checker checker, Checkpoints checkpoints, Donations donations, Reports reports) {}
+      Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports) {}
 
-  private final Home home;
+  private final ShardSite site;
   private final TwinDigests digests;
-  private Recovery recovery;
+  private StateRecovery recovery;
   private @Nullable Running running;
 
   public Shard(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
-    this.home = new Home(context, services, map, copy);
-    this.digests = new TwinDigests(home);
-    this.recovery = new Recovery(home, this::run);
+    this.site = new ShardSite(context, services, map, copy);
+    this.digests = new TwinDigests(site);
+    this.recovery = new StateRecovery(site, this::run);
   }
 
   @Override
   public void start() {
     recovery.start();
-    home.context.every(REPORT_NS, this::report);
+    site.context.every(REPORT_NS, this::report);
   }
 
   private void run(List<Part> state) {
-    LoadSample sample = new LoadSample(home);
-    Checker checker = new Checker(home, state, digests, sample, this::recover);
+    LoadSample sample = new LoadSample(site);
+    Checker checker = new Checker(site, state, digests, sample, this::recover);
     running =
         new Running(
             checker,
-            new Checkpoints(home, checker, this::shedOldSources),
-            new Donations(home, checker),
-            new Reports(home, checker, sample));
+            new Checkpoints(site, checker, this::shedOldSources),
+            new StateSender(site, checker),
+            new Reports(site, checker, sample));
     recoverIfTrimmed(running);
   }
 
   @Override
   public void receive(Address from, Message message) {
-    home.publisher.receive(message);
-    home.withdrawals.receive(message);
+    site.publisher.receive(message);
+    site.withdrawals.receive(message);
     if (message instanceof MapUpdate update) {
-      home.setMap(update.map());
+      site.setMap(update.map());
     } else if (message instanceof Digest digest) {
       digests.receive(from, digest);
     }
@@ -84,9 +84,9 @@ public final class Shard implements Actor {
   private void receiveWithoutState(Address from, Message message) {
     switch (message) {
       case FetchState request ->
-          home.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
-      case ShardStatus.Query _ -> home.context.send(from, Reports.waiting(home, recovery.phase()));
-      case Inspection.Query _ -> home.context.send(from, Inspection.NOT_RUNNING);
+          site.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
+      case ShardStatus.Query _ -> site.context.send(from, Reports.waiting(site, recovery.phase()));
+      case Inspection.Query _ -> site.context.send(from, Inspection.NOT_RUNNING);
       default -> recovery.receive(message);
     }
   }
@@ -104,11 +104,11 @@ public final class Shard implements Actor {
       }
       case ShardMessage.Progress progress -> now.checker.twinProgressed(progress);
       case ShardMessage.Standing standing -> now.checker.pace().heard(from.id(), standing);
-      case FetchState request -> home.context.send(from, now.donations.answer(request));
+      case FetchState request -> site.context.send(from, now.stateSender.answer(request));
       case ShardStatus.Query _ ->
-          home.context.send(from, now.reports.status(now.checkpoints, digests));
+          site.context.send(from, now.reports.status(now.checkpoints, digests));
       case Inspection.Query query ->
-          home.context.send(
+          site.context.send(
               from, parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING);
       default -> {}
     }
@@ -119,14 +119,14 @@ public final class Shard implements Actor {
    */
   private void recoverIfTrimmed(Running now) {
     if (now.checker.intake().isTrimmed()) {
-      LOG.warn("{} is older than the lanes' logs, and takes its state from another copy", home);
+      LOG.warn("{} is older than the lanes' logs, and takes its state from another copy", site);
       recover();
     }
   }
 
   private void shedOldSources() {
-    if (home.services.sources().shouldMove(home.copy.id(), home.context.monotonicNs())) {
-      LOG.info("{} loads its checkpoint, to forget the sources that it no longer needs", home);
+    if (site.services.sources().shouldMove(site.copy.id(), site.context.monotonicNs())) {
+      LOG.info("{} loads its checkpoint, to forget the sources that it no longer needs", site);
       recover();
     }
   }
@@ -139,15 +139,15 @@ public final class Shard implements Actor {
   private void dropState() {
     stop();
     running = null;
-    home.renewSources();
-    recovery = new Recovery(home, this::run);
+    site.renewSources();
+    recovery = new StateRecovery(site, this::run);
   }
 
   private void report() {
-    home.services.sources().charge();
+    site.services.sources().charge();
     ShardCopy twin = digests.takeBetterTwin();
-    if (running != null && twin != null && home.map().isUp(twin.node())) {
-      LOG.info("{} has had another past than copy {}, and takes its state", home, twin.id());
+    if (running != null && twin != null && site.map().isUp(twin.node())) {
+      LOG.info("{} has had another past than copy {}, and takes its state", site, twin.id());
       Map<Integer, Long> reported = running.checkpoints.offsets();
       dropState();
       recovery.startFrom(twin, reported);
@@ -156,20 +156,20 @@ public final class Shard implements Actor {
       recoverIfTrimmed(running);
     }
     if (running != null) {
-      running.donations.expire();
+      running.stateSender.expire();
       running.checkpoints.report();
-      home.context.send(Address.agent(home.copy.node()), running.reports.load());
+      site.context.send(Address.agent(site.copy.node()), running.reports.load());
     }
   }
 
   @Override
   public void stop() {
-    home.services.sources().leave(home.copy.id());
+    site.services.sources().leave(site.copy.id());
     if (running == null) {
       recovery.close();
     } else {
       running.checkpoints.close();
-      running.donations.close();
+      running.stateSender.close();
       running.checker.close();
     }
   }

@@ -34,17 +34,17 @@ final class StateReader {
     }
   }
 
-  private final Home home;
+  private final ShardSite site;
   private final Engine engine;
   private final Restore restore;
   private final int change;
   private @Nullable StateHeader header;
   private int verdictBatches;
 
-  StateReader(Home home, PositionRange range) {
-    this.home = home;
-    this.change = home.change();
-    this.engine = home.newEngine(range);
+  StateReader(ShardSite site, PositionRange range) {
+    this.site = site;
+    this.change = site.change();
+    this.engine = site.newEngine(range);
     this.restore = engine.restore();
   }
 
@@ -53,7 +53,7 @@ final class StateReader {
       header = check(Codec.decode(chunk, StateHeader.class));
     } else if (verdictBatches < header.verdictBatches()) {
       verdictBatches++;
-      home.restoreUnpublished(chunk);
+      site.restoreUnpublished(chunk);
     } else {
       restore.add(chunk);
     }
@@ -72,7 +72,7 @@ final class StateReader {
     if (read.change() > change) {
       throw new TooNewException(read.change());
     }
-    if (!home.canReadFrom(read.offsets())) {
+    if (!site.canReadFrom(read.offsets())) {
       throw new IllegalArgumentException("the lanes no longer reach back to it");
     }
     return read;
@@ -82,7 +82,7 @@ final class StateReader {
   double bytesToReplay() {
     return header == null
         ? 0
-        : (home.services.clock().nowNs() - header.leastCutNs())
+        : (site.services.clock().nowNs() - header.leastCutNs())
             / 1e9
             * header.inputBytesPerSecond();
   }
@@ -94,7 +94,7 @@ final class StateReader {
 
   /** Whether a lane has lost entries that this state has not had. */
   boolean lacksLostEntries() {
-    return home.map().lanes().stream()
+    return site.map().lanes().stream()
         .anyMatch(lane -> {
           Loss loss = lane.open().loss();
           return loss != null && offsets().getOrDefault(lane.id(), 0L) < loss.endOffset();
@@ -112,7 +112,7 @@ final class StateReader {
     }
     restore.finish();
     return new Part(
-        engine, header.offsets(), isOfOlderFormat() ? home.copy.id() + 1 : header.upgrade());
+        engine, header.offsets(), isOfOlderFormat() ? site.copy.id() + 1 : header.upgrade());
   }
 
   /** Gives up before {@link #finish} has returned. */

@@ -20,15 +20,15 @@ final class StormTurns {
 
   final RuleShares shares = new RuleShares();
 
-  private final Home home;
+  private final ShardSite site;
   private final Parts parts;
   private final Scouting scouting;
   private final TwinDigests digests;
   private final BitSet heldForSave = new BitSet();
   private long wantedUntilNs = Long.MIN_VALUE;
 
-  StormTurns(Home home, Parts parts, Scouting scouting, TwinDigests digests) {
-    this.home = home;
+  StormTurns(ShardSite site, Parts parts, Scouting scouting, TwinDigests digests) {
+    this.site = site;
     this.parts = parts;
     this.scouting = scouting;
     this.digests = digests;
@@ -38,7 +38,7 @@ final class StormTurns {
     for (Engine engine : parts.engines()) {
       engine.startTurn(STEPS_PER_TURN, rule -> parts.isWhole() && !scouting.isOutFor(rule));
     }
-    if (!heldForSave.isEmpty() && home.context.monotonicNs() > wantedUntilNs) {
+    if (!heldForSave.isEmpty() && site.context.monotonicNs() > wantedUntilNs) {
       heldForSave.clear();
     }
   }
@@ -48,11 +48,11 @@ final class StormTurns {
    * much time as the other rules have had. On a busy copy they would otherwise hardly move.
    */
   boolean resume(long turnStartNs) {
-    long nowNs = home.context.monotonicNs();
+    long nowNs = site.context.monotonicNs();
     long untilNs = nowNs + (nowNs - turnStartNs);
     boolean any = resumeEach();
     for (boolean more = any;
-        more && home.context.monotonicNs() - untilNs < 0 && !home.isBackedUp(); ) {
+        more && site.context.monotonicNs() - untilNs < 0 && !site.isBackedUp(); ) {
       start();
       more = resumeEach();
     }
@@ -71,7 +71,7 @@ final class StormTurns {
         BitSet finished = new BitSet();
         finished.set(rule);
         digests.advanced(engine, finished, engine.cutNs(rule));
-        heldForSave.set(rule, home.context.monotonicNs() <= wantedUntilNs);
+        heldForSave.set(rule, site.context.monotonicNs() <= wantedUntilNs);
       }
     }
     return !rules.isEmpty();
@@ -91,7 +91,7 @@ final class StormTurns {
   private void resume(Engine engine, int rule) {
     BitSet only = new BitSet();
     only.set(rule);
-    home.mishaps.atWork(only, engine.cutNs(rule), engine.cutNs(rule) + 1);
+    site.crashes.atWork(only, engine.cutNs(rule), engine.cutNs(rule) + 1);
     engine.resume(rule);
   }
 
@@ -107,7 +107,7 @@ final class StormTurns {
 
   /** Whether a rule has more timers, children, races or verdicts than a turn has room for. */
   boolean isInStorm(int rule) {
-    return holds(rule) || isInRaces(rule) || home.storms.has(home.program().rule(rule).name());
+    return holds(rule) || isInRaces(rule) || site.storms.has(site.program().rule(rule).name());
   }
 
   /**
@@ -119,13 +119,13 @@ final class StormTurns {
     return lagNs > RuleShares.MOST_LAG_NS
         && isInStorm(rule)
         && !shares.runsAway(rule)
-        && !isBeingRemoved(home.program().rule(rule));
+        && !isBeingRemoved(site.program().rule(rule));
   }
 
   private boolean isBeingRemoved(RuleVersion rule) {
     return rule.removedNs() != Long.MAX_VALUE
-        || home.map().changes().getLast().suspended().containsKey(rule.name())
-        || home.services.programs().latest(home.map()).latest().rule(rule.name()).isEmpty();
+        || site.map().changes().getLast().suspended().containsKey(rule.name())
+        || site.services.programs().latest(site.map()).latest().rule(rule.name()).isEmpty();
   }
 
   /** Whether a rule stays at its cut turn after turn, for races or for hand-overs. */
@@ -137,7 +137,7 @@ final class StormTurns {
   boolean makeWayForSave() {
     Engine engine = parts.whole();
     boolean isClear = engine.interrupted().isEmpty() && !parts.crowds(engine).isAnyInside();
-    wantedUntilNs = isClear ? Long.MIN_VALUE : home.context.monotonicNs() + WANTED_NS;
+    wantedUntilNs = isClear ? Long.MIN_VALUE : site.context.monotonicNs() + WANTED_NS;
     return isClear;
   }
 }

@@ -41,7 +41,7 @@ final class TwinDigests {
 
   private record Heard(long copy, Digest digest) {}
 
-  private final Home home;
+  private final ShardSite site;
   private final TreeMap<Long, Sum> partial = new TreeMap<>();
   private final TreeMap<Long, Digest> own = new TreeMap<>();
   private final Deque<Heard> early = new ArrayDeque<>();
@@ -50,8 +50,8 @@ final class TwinDigests {
   private long compared;
   private long mismatches;
 
-  TwinDigests(Home home) {
-    this.home = home;
+  TwinDigests(ShardSite site) {
+    this.site = site;
   }
 
   /** See {@link StateHeader#upgrade}. */
@@ -61,7 +61,7 @@ final class TwinDigests {
 
   void setUpgrade(long ofState) {
     upgrade = ofState;
-    home.twinMayDoubt = ofState != 0;
+    site.twinMayDoubt = ofState != 0;
   }
 
   /** The first time after a cut at which a rule stops. */
@@ -119,8 +119,8 @@ final class TwinDigests {
   private void completed(Digest digest) {
     own.put(digest.cutNs(), digest);
     trim(own);
-    for (ShardCopy twin : home.twins()) {
-      home.context.send(Address.shard(twin.node(), twin.id()), digest);
+    for (ShardCopy twin : site.twins()) {
+      site.context.send(Address.shard(twin.node(), twin.id()), digest);
     }
     early.removeIf(this::compare);
   }
@@ -144,21 +144,21 @@ final class TwinDigests {
     compared++;
     if (digest.digest() == heard.digest.digest()) {
       upgrade = Math.max(upgrade, heard.digest.upgrade());
-      home.twinMayDoubt = false;
+      site.twinMayDoubt = false;
       return true;
     }
     long ownNs = Objects.requireNonNullElse(digest.lossNs(), NO_LOSS);
     long twinNs = Objects.requireNonNullElse(heard.digest.lossNs(), NO_LOSS);
-    if (ownNs < twinNs || (ownNs == twinNs && ownNs != NO_LOSS && heard.copy < home.copy.id())) {
-      betterTwin = home.map().shard(heard.copy);
+    if (ownNs < twinNs || (ownNs == twinNs && ownNs != NO_LOSS && heard.copy < site.copy.id())) {
+      betterTwin = site.map().shard(heard.copy);
     } else if (twinNs == NO_LOSS && digest.upgrade() < heard.digest.upgrade()) {
-      betterTwin = home.map().shard(heard.copy);
+      betterTwin = site.map().shard(heard.copy);
     } else if (twinNs == NO_LOSS && digest.upgrade() == heard.digest.upgrade()) {
       mismatches++;
       Shard.LOG.error(
           "{} and its twin, copy {}, differ at {}. Verdicts of this shard may be wrong."
               + " Keep both nodes' data, and report this as a bug",
-          home,
+          site,
           heard.copy,
           Instant.EPOCH.plusNanos(heard.digest.cutNs()));
     }

@@ -51,22 +51,22 @@ final class Withdrawals {
     /** What is left to read, once the log has answered the question. */
     @Nullable Span left;
 
-    Search(Home home, List<LateNews> news) {
+    Search(ShardSite site, List<LateNews> news) {
       this.news = news;
-      this.unstoredBatches = new ArrayList<>(home.publisher.unpublished());
-      this.withdrawer = new Withdrawer(home.program(), home.range, news);
+      this.unstoredBatches = new ArrayList<>(site.publisher.unpublished());
+      this.withdrawer = new Withdrawer(site.program(), site.range, news);
       long fromNs = news.stream().mapToLong(LateNews::fromNs).min().orElseThrow();
-      this.question = new FindSince(home.context.random().nextLong(), fromNs);
+      this.question = new FindSince(site.context.random().nextLong(), fromNs);
     }
   }
 
-  private final Home home;
+  private final ShardSite site;
   private final Set<LateNews> waiting = new LinkedHashSet<>();
   private @Nullable Search search;
   private Context.@Nullable Timer timer;
 
-  Withdrawals(Home home) {
-    this.home = home;
+  Withdrawals(ShardSite site) {
+    this.site = site;
   }
 
   void add(LateNews news) {
@@ -95,7 +95,7 @@ final class Withdrawals {
       for (byte[] batch : isNext ? page.batches() : List.<byte[]>of()) {
         review(batch, search);
       }
-      home.publisher.flush();
+      site.publisher.flush();
       search.left = isNext ? new Span(left.number(), page.next(), left.end()) : null;
       proceedAfter(isNext && page.next() > page.from() ? 0 : POLL_NS);
     }
@@ -104,7 +104,7 @@ final class Withdrawals {
   private void review(byte[] batch, Search now) {
     for (VerdictBatch stored = new VerdictBatch(batch); stored.next(); ) {
       if (stored.timeNs() >= now.question.timeNs() && now.withdrawer.wantsLike(stored.model())) {
-        now.withdrawer.review(stored.verdict()).forEach(home.publisher::publish);
+        now.withdrawer.review(stored.verdict()).forEach(site.publisher::publish);
       }
     }
   }
@@ -120,23 +120,23 @@ final class Withdrawals {
       return;
     }
     if (search == null) {
-      search = new Search(home, List.copyOf(waiting));
+      search = new Search(site, List.copyOf(waiting));
     }
-    search.unstoredBatches.retainAll(home.publisher.unpublished());
-    if (!search.unstoredBatches.isEmpty() || home.publisher.isFull()) {
+    search.unstoredBatches.retainAll(site.publisher.unpublished());
+    if (!search.unstoredBatches.isEmpty() || site.publisher.isFull()) {
       proceedAfter(POLL_NS);
       return;
     }
     Span left = search.left;
-    home.context.send(
-        home.map().log(LogChain.VERDICTS).primary(),
+    site.context.send(
+        site.map().log(LogChain.VERDICTS).primary(),
         left == null ? search.question : Read.inOrder(left.first(), PAGE_BYTES, 0));
     proceedAfter(RETRY_NS);
   }
 
   private void proceedAfter(long delayNs) {
     cancelTimer();
-    timer = home.context.schedule(delayNs, this::proceed);
+    timer = site.context.schedule(delayNs, this::proceed);
   }
 
   private void cancelTimer() {

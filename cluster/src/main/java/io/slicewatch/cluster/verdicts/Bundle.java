@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * An entry that holds again the batches that the {@link Sifter} has spared between two offsets. It
+ * An entry that holds again the batches that the {@link VerdictCompactor} has spared between two offsets. It
  * replaces whatever was there, earlier bundles too.
  *
- * @param wholeFrom what {@link Runs#wholeFrom} was before it
+ * @param wholeFrom what {@link VerdictRuns#wholeFrom} was before it
  * @param expiredEnds for each rule that it leaves verdicts out of, the offset after the last
  */
 public record Bundle(

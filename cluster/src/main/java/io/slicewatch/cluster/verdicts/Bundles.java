@@ -21,7 +21,7 @@ public final class Bundles {
    * @param entry its own offset
    * @param span the batches in it, by their first offsets
    */
-  public record Place(long entry, Run span) {}
+  public record Place(long entry, VerdictRun span) {}
 
   /** In the order of their spans, which do not overlap. */
   private final List<Place> places = new ArrayList<>();
@@ -37,8 +37,8 @@ public final class Bundles {
     places.removeIf(
         old -> old.span.firstOffset() >= bundle.firstOffset() && old.span.end() <= bundle.end());
     bundle.batches().stream()
-        .map(spared -> Run.of(spared.offset(), spared.batch(), spared.storedNs()))
-        .reduce(Run::plus)
+        .map(spared -> VerdictRun.of(spared.offset(), spared.batch(), spared.storedNs()))
+        .reduce(VerdictRun::plus)
         .ifPresent(span -> places.add(new Place(entry, span)));
     places.sort(Comparator.comparingLong(place -> place.span.firstOffset()));
     bundle.expiredEnds().forEach((rule, end) -> expiredEnds.merge(rule, end, Math::max));
@@ -51,7 +51,7 @@ public final class Bundles {
     expiredEnds.values().removeIf(end -> end <= offset);
   }
 
-  void replaceSpans(UnaryOperator<Run> change) {
+  void replaceSpans(UnaryOperator<VerdictRun> change) {
     places.replaceAll(place -> new Place(place.entry, change.apply(place.span)));
   }
 

@@ -27,10 +27,10 @@ final class Downtime {
   }
 
   private final StoredValues values;
-  private final Runs runs;
+  private final VerdictRuns runs;
   private boolean isMarking;
 
-  Downtime(StoredValues values, Runs runs) {
+  Downtime(StoredValues values, VerdictRuns runs) {
     this.values = values;
     this.runs = runs;
   }

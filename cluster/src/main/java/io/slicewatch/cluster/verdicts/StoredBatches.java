@@ -17,9 +17,9 @@ final class StoredBatches {
   record Found(NavigableMap<Long, byte[]> batches, long next) {}
 
   private final Log log;
-  private final Runs runs;
+  private final VerdictRuns runs;
 
-  StoredBatches(Log log, Runs runs) {
+  StoredBatches(Log log, VerdictRuns runs) {
     this.log = log;
     this.runs = runs;
   }

@@ -32,13 +32,13 @@ final class Trimming {
   record Cut(long forAge, long forRoom, long limitBytes, long oldestStoredNs) {}
 
   private final Log log;
-  private final Runs runs;
+  private final VerdictRuns runs;
   private long bytesNotYetFreed;
   private boolean isCutByDisk;
   private int shortTicks;
   private int ticksSinceCut = REMEMBERED_TICKS;
 
-  Trimming(Log log, Runs runs) {
+  Trimming(Log log, VerdictRuns runs) {
     this.log = log;
     this.runs = runs;
   }
@@ -77,7 +77,7 @@ final class Trimming {
     long forAge = trimOffset;
     long forRoom = trimOffset;
     long firstWanted = Math.min(log.committedEnd(), runs.bundles().firstEntry());
-    for (Run run : runs.whole()) {
+    for (VerdictRun run : runs.whole()) {
       boolean isOld = run.storedNs() < oldestStoredNs;
       firstWanted = isOld ? firstWanted : Math.min(firstWanted, run.firstOffset());
       boolean isUnwanted = isOld || bytes > retention.maxBytes();

@@ -18,9 +18,9 @@ final class UnindexedRuns {
   private List<Part> parts = new ArrayList<>();
 
   /** Notes that the index has lost the verdicts of these runs up to a time. */
-  void add(List<Run> runs, long untilNs) {
+  void add(List<VerdictRun> runs, long untilNs) {
     List<Part> wider = new ArrayList<>();
-    for (Run run : runs) {
+    for (VerdictRun run : runs) {
       long maxNs = untilNs;
       for (Part part : parts) {
         if (part.firstOffset < run.end() && run.firstOffset() < part.end) {
@@ -36,7 +36,7 @@ final class UnindexedRuns {
   }
 
   /** A part that could hold one of a batch's verdicts, or null if none could. */
-  @Nullable Part neededFor(byte[] batch, Run span) {
+  @Nullable Part neededFor(byte[] batch, VerdictRun span) {
     long[] times = null;
     for (Part part : parts) {
       if (part.minTimeNs <= span.maxTimeNs() && span.minTimeNs() <= part.maxTimeNs) {

@@ -36,7 +36,7 @@ final class VerdictAppender {
 
   private record Publication(Address relay, long number) {}
 
-  private record Queued(Publication publication, byte[] batch, Run span) {}
+  private record Queued(Publication publication, byte[] batch, VerdictRun span) {}
 
   /** A batch in the index. One that was read back from the log has no publication. */
   private record Admitted(@Nullable Publication publication, byte[] batch, IdIndex.Lookup lookup) {}
@@ -45,7 +45,7 @@ final class VerdictAppender {
 
   private final Context context;
   private final Log log;
-  private final Runs runs;
+  private final VerdictRuns runs;
   private final StoredBatches stored;
   private final BooleanSupplier mustWaitForRoom;
   private final long indexBytes;
@@ -64,7 +64,7 @@ final class VerdictAppender {
   private int pagesAfterReadingBack;
 
   VerdictAppender(
-      Context context, Log log, Runs runs, long memoryBytes, BooleanSupplier mustWaitForRoom) {
+      Context context, Log log, VerdictRuns runs, long memoryBytes, BooleanSupplier mustWaitForRoom) {
     this.context = context;
     this.log = log;
     this.runs = runs;
@@ -85,7 +85,7 @@ final class VerdictAppender {
     if (queuedBytes < maxQueuedBytes + (isSmall ? maxQueuedBytes / 4 : 0)
         && known.size() < MAX_BATCHES
         && known.add(publication)) {
-      Queued next = new Queued(publication, batch, Run.of(0, batch, 0));
+      Queued next = new Queued(publication, batch, VerdictRun.of(0, batch, 0));
       if (isSmall) {
         queued.addFirst(next);
       } else {

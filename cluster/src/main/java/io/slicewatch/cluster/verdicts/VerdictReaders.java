@@ -49,7 +49,7 @@ final class VerdictReaders {
   private final Map<Reader, Context.Timer> waiting = new LinkedHashMap<>();
   private final RecentBatches recent;
   private final RecentBatches small;
-  private final Runs runs;
+  private final VerdictRuns runs;
   private final StoredBatches stored;
 
   /** Beyond this, a read from the disk waits for its turn. */
@@ -60,7 +60,7 @@ final class VerdictReaders {
 
   private long readingBytes;
 
-  VerdictReaders(Context context, Log log, long memoryBytes, Runs runs) {
+  VerdictReaders(Context context, Log log, long memoryBytes, VerdictRuns runs) {
     long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
     this.recent = new RecentBatches(log.committedEnd(), recentBytes);
     this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);

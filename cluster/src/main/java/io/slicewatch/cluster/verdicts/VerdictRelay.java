@@ -38,15 +38,15 @@ public final class VerdictRelay implements Actor {
   /** The network may be only slow, so not all of a storm's window is sent again at once. */
   private static final int RETRY_BYTES = 2 << 20;
 
-  private record Errand(Address shard, Relay request, int verdicts) {
+  private record PendingBatch(Address shard, Relay request, int verdicts) {
     boolean isSmall() {
       return VerdictBatch.isSmall(request.batch());
     }
   }
 
   private final Context context;
-  private final LinkedHashMap<String, ArrayDeque<Errand>> queues = new LinkedHashMap<>();
-  private final TreeMap<Long, Errand> sent = new TreeMap<>();
+  private final LinkedHashMap<String, ArrayDeque<PendingBatch>> queues = new LinkedHashMap<>();
+  private final TreeMap<Long, PendingBatch> sent = new TreeMap<>();
   private ClusterMap map;
   private long nextNumber;
   private long retryNs = RETRY_NS;
@@ -71,7 +71,7 @@ public final class VerdictRelay implements Actor {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Relay request -> queue(new Errand(from, request, VerdictBatch.count(request.batch())));
+      case Relay request -> queue(new PendingBatch(from, request, VerdictBatch.count(request.batch())));
       case Published published when published.number() < 0 -> probeAnswered(~published.number());
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());
@@ -80,20 +80,20 @@ public final class VerdictRelay implements Actor {
     fillWindow();
   }
 
-  private void queue(Errand errand) {
-    if (errand.isSmall() && sent.size() < WINDOW_BATCHES) {
-      addToWindow(errand);
+  private void queue(PendingBatch pending) {
+    if (pending.isSmall() && sent.size() < WINDOW_BATCHES) {
+      addToWindow(pending);
     } else {
-      queues.computeIfAbsent(errand.request.rule(), _ -> new ArrayDeque<>()).add(errand);
+      queues.computeIfAbsent(pending.request.rule(), _ -> new ArrayDeque<>()).add(pending);
     }
   }
 
   private void confirm(long number) {
-    Errand errand = sent.remove(number);
-    if (errand != null) {
-      sentVerdicts -= errand.verdicts;
-      sentBytes -= errand.request.batch().length;
-      context.send(errand.shard, new Published(errand.request.number()));
+    PendingBatch pending = sent.remove(number);
+    if (pending != null) {
+      sentVerdicts -= pending.verdicts;
+      sentBytes -= pending.request.batch().length;
+      context.send(pending.shard, new Published(pending.request.number()));
     }
   }
 
@@ -101,9 +101,9 @@ public final class VerdictRelay implements Actor {
   private void follow(ClusterMap next) {
     ClusterMap before = map;
     map = next;
-    for (ArrayDeque<Errand> queue : queues.values()) {
-      queue.removeIf(errand ->
-          before.shard(errand.shard.id()) != null && next.shard(errand.shard.id()) == null);
+    for (ArrayDeque<PendingBatch> queue : queues.values()) {
+      queue.removeIf(pending ->
+          before.shard(pending.shard.id()) != null && next.shard(pending.shard.id()) == null);
     }
     queues.values().removeIf(ArrayDeque::isEmpty);
     if (next.log(LogChain.VERDICTS).open().epoch()
@@ -117,12 +117,12 @@ public final class VerdictRelay implements Actor {
         && sentBytes < WINDOW_BYTES
         && sentVerdicts < WINDOW_VERDICTS
         && sent.size() < WINDOW_BATCHES) {
-      Map.Entry<String, ArrayDeque<Errand>> turn = queues.pollFirstEntry();
-      Errand errand = turn.getValue().remove();
+      Map.Entry<String, ArrayDeque<PendingBatch>> turn = queues.pollFirstEntry();
+      PendingBatch pending = turn.getValue().remove();
       if (!turn.getValue().isEmpty()) {
         queues.put(turn.getKey(), turn.getValue());
       }
-      addToWindow(errand);
+      addToWindow(pending);
     }
     if (retry == null && !sent.isEmpty()) {
       long oldest = sent.firstKey();
@@ -130,11 +130,11 @@ public final class VerdictRelay implements Actor {
     }
   }
 
-  private void addToWindow(Errand errand) {
-    sentVerdicts += errand.verdicts;
-    sentBytes += errand.request.batch().length;
-    sent.put(nextNumber, errand);
-    send(nextNumber++, errand);
+  private void addToWindow(PendingBatch pending) {
+    sentVerdicts += pending.verdicts;
+    sentBytes += pending.request.batch().length;
+    sent.put(nextNumber, pending);
+    send(nextNumber++, pending);
   }
 
   /**
@@ -143,7 +143,7 @@ public final class VerdictRelay implements Actor {
    */
   private void retryIfStuck(long oldest) {
     retry = null;
-    Errand stuck = sent.get(oldest);
+    PendingBatch stuck = sent.get(oldest);
     if (stuck != null) {
       send(~oldest, stuck);
     }
@@ -156,7 +156,7 @@ public final class VerdictRelay implements Actor {
     if (sent.containsKey(original)) {
       confirm(original);
       long bytes = 0;
-      for (Map.Entry<Long, Errand> each : sent.entrySet()) {
+      for (Map.Entry<Long, PendingBatch> each : sent.entrySet()) {
         if (bytes < RETRY_BYTES || each.getValue().isSmall()) {
           send(each.getKey(), each.getValue());
           bytes += each.getValue().request.batch().length;
@@ -165,7 +165,7 @@ public final class VerdictRelay implements Actor {
     }
   }
 
-  private void send(long number, Errand errand) {
-    context.send(map.log(LogChain.VERDICTS).primary(), new Publish(number, errand.request.batch()));
+  private void send(long number, PendingBatch pending) {
+    context.send(map.log(LogChain.VERDICTS).primary(), new Publish(number, pending.request.batch()));
   }
 }

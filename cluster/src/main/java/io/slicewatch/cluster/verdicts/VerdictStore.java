@@ -61,7 +61,7 @@ public final class VerdictStore implements LogOwner {
   public record State(
       int format,
       long end,
-      List<Run> runs,
+      List<VerdictRun> runs,
       Map<String, byte[]> values,
       long expiredEnd,
       long cutByDiskNs,
@@ -76,12 +76,12 @@ public final class VerdictStore implements LogOwner {
       VerdictAppender appender,
       VerdictReaders readers,
       Trimming trimming,
-      Sifter sifter,
+      VerdictCompactor compactor,
       Context.Timer ticker) {}
 
   private final Context context;
   private final NodeServices services;
-  private final Runs runs = new Runs();
+  private final VerdictRuns runs = new VerdictRuns();
   private final StoredValues values = new StoredValues();
   private final Downtime downtime = new Downtime(values, runs);
 
@@ -127,11 +127,11 @@ public final class VerdictStore implements LogOwner {
       runs.add(offset, Bundle.of(entry));
       if (term != null) {
         term.trimming().trimmed(bytesBefore + entry.length - runs.bytes());
-        term.sifter().committed();
+        term.compactor().committed();
       }
     } else if (VerdictBatch.isBatch(entry)) {
       long longestNs = Math.min(LONGEST_RUN_NS, retention.ageNs() / 8);
-      runs.add(Run.of(offset, entry, services.clock().nowNs()), longestNs);
+      runs.add(VerdictRun.of(offset, entry, services.clock().nowNs()), longestNs);
       if (term != null) {
         term.readers().committed(offset, entry);
       }
@@ -171,7 +171,7 @@ public final class VerdictStore implements LogOwner {
             new VerdictAppender(context, log, runs, memoryBytes, trimming::mustWaitForRoom),
             new VerdictReaders(context, log, memoryBytes, runs),
             trimming,
-            new Sifter(log, runs),
+            new VerdictCompactor(log, runs),
             context.every(TICK_NS, this::tick));
   }
 
@@ -222,7 +222,7 @@ public final class VerdictStore implements LogOwner {
     long first =
         runs.all().stream()
             .filter(run -> run.maxTimeNs() >= find.timeNs())
-            .mapToLong(Run::firstOffset)
+            .mapToLong(VerdictRun::firstOffset)
             .findFirst()
             .orElse(appliedEnd);
     return new Span(find.number(), first, appliedEnd);
@@ -262,7 +262,7 @@ public final class VerdictStore implements LogOwner {
     }
     long ageingNs = downtime.ageingNs(nowNs);
     runs.expireBundles(ageingNs - retention.ageNs());
-    long keptFrom = term().sifter().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
+    long keptFrom = term().compactor().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
     cutByDiskNs = term().trimming().isCutByDisk() ? nowNs : cutByDiskNs;
     if (keptFrom > trimOffset) {
       context.send(

@@ -138,10 +138,10 @@ class ClockElectionTest {
 
   private static ClockVote vote(Basis basis, long mistakeMs, long errorMs) {
     long nowNs = OFFSET_NS + mistakeMs * MS;
-    return new ClockVote(basis, nowNs, errorMs * MS, 0, nowNs, Guess.NONE);
+    return new ClockVote(basis, nowNs, errorMs * MS, 0, nowNs, TimeGuess.NONE);
   }
 
   private static ClockVote vote(long nowNs) {
-    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs, Guess.NONE);
+    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs, TimeGuess.NONE);
   }
 }

@@ -25,17 +25,17 @@ class SlewedClockTest {
   void bearingOutALeapUsesUpNoneOfItsTrial() {
     clock.aimAt(0);
     monotonicNs += 5000 * MS;
-    LeapTrial trial = new LeapTrial(clock);
+    LeapCheck leapCheck = new LeapCheck(clock);
     for (long pastMs = 200; pastMs < 4800; pastMs += 200) {
       clock.confirm(pastMs * MS);
-      assertThat(trial.isOpen(monotonicNs)).isTrue();
+      assertThat(leapCheck.isOpen(monotonicNs)).isTrue();
     }
     for (int i = 0; i < 30; i++) {
       monotonicNs += 100 * MS;
-      assertThat(trial.isOpen(monotonicNs)).isTrue();
+      assertThat(leapCheck.isOpen(monotonicNs)).isTrue();
     }
     monotonicNs += 100 * MS;
-    assertThat(trial.isOpen(monotonicNs)).isFalse();
+    assertThat(leapCheck.isOpen(monotonicNs)).isFalse();
   }
 
   @Test
@@ -53,9 +53,9 @@ class SlewedClockTest {
   @Test
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, Guess.NONE), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE), 0);
     sleptNs = 1500 * MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, Guess.NONE), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
   }
 
@@ -73,12 +73,12 @@ class SlewedClockTest {
     ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
     follower.read(
-        new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, Guess.NONE), monotonicNs);
+        new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, TimeGuess.NONE), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
       follower.read(
-          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, Guess.NONE),
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, TimeGuess.NONE),
           monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);

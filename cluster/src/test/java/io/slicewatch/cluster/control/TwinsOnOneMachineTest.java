@@ -32,7 +32,7 @@ class TwinsOnOneMachineTest {
   }
 
   private static List<String> waitsOf(ClusterMap map) {
-    return Waits.of(map, List.of(), List.of(), _ -> true).stream()
+    return ControllerWaits.of(map, List.of(), List.of(), _ -> true).stream()
         .map(ControllerStatus.Wait::reason)
         .toList();
   }

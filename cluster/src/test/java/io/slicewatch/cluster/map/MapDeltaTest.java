@@ -52,14 +52,14 @@ class MapDeltaTest {
 
   @Test
   void aStoredRecordThatIsTornOrHasAFlippedBitIsNotRead() {
-    Seat seat = new Seat(3, 4);
+    VoterSeat seat = new VoterSeat(3, 4);
     byte[] stored = StoredRecords.frame(seat);
-    assertThat(StoredRecords.read(stored, Seat.class)).containsExactly(seat);
+    assertThat(StoredRecords.read(stored, VoterSeat.class)).containsExactly(seat);
     for (int bit = 0; bit < stored.length * Byte.SIZE; bit++) {
       byte[] flipped = stored.clone();
       flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      assertThat(StoredRecords.read(flipped, Seat.class)).isEmpty();
-      assertThat(StoredRecords.read(Arrays.copyOf(stored, bit / Byte.SIZE), Seat.class)).isEmpty();
+      assertThat(StoredRecords.read(flipped, VoterSeat.class)).isEmpty();
+      assertThat(StoredRecords.read(Arrays.copyOf(stored, bit / Byte.SIZE), VoterSeat.class)).isEmpty();
     }
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.sender.SourceSession;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;
@@ -144,7 +144,7 @@ public final class Adopter {
   }
 
   private static void warnOfOrphan(Path folder) {
-    Warnings.warn(
+    WarningLog.warn(
         "dead processes have left spools that this cluster cannot take, as in "
             + folder
             + ". Run an agent for their cluster, or delete them if it is gone",
@@ -193,13 +193,13 @@ public final class Adopter {
         spool.discardRecords();
       }
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
-      Session session = sender.adopt(spool);
+      SourceSession session = sender.adopt(spool);
       closing.add(session.ended().thenRun(() -> report.accept(closed)));
       letGoIfUnanswered(session, Objects.requireNonNull(file.getParent()), patience);
     }
   }
 
-  private void letGoIfUnanswered(Session session, Path folder, Duration limit) {
+  private void letGoIfUnanswered(SourceSession session, Path folder, Duration limit) {
     if (session.ended().isDone()) {
       patience = FIRST_PATIENCE;
     } else if (session.unansweredNs() < limit.toNanos()) {
@@ -223,7 +223,7 @@ public final class Adopter {
       Spool spool = Spool.open(SpoolFile.map(file, 0));
       return sender.recognizes(spool, passedOver::clear) ? spool : null;
     } catch (WireException e) {
-      Warnings.warn("deleting " + file + ": " + e.getMessage(), null);
+      WarningLog.warn("deleting " + file + ": " + e.getMessage(), null);
       Files.delete(file);
       return null;
     } catch (UnsupportedOperationException anotherVersion) {
@@ -241,7 +241,7 @@ public final class Adopter {
     } catch (NoSuchFileException takenByAnotherAdopter) {
       // It is gone, which is the aim.
     } catch (IOException e) {
-      Warnings.warn("could not adopt " + path + ": " + e, null);
+      WarningLog.warn("could not adopt " + path + ": " + e, null);
     }
   }
 }

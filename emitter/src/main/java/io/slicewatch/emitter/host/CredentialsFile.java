@@ -34,7 +34,7 @@ public final class CredentialsFile {
         credentials = now.equals(modified) ? credentials : Credentials.read(file);
         modified = now;
       } catch (IOException e) {
-        Warnings.warn("keeping the old credentials: " + e, null);
+        WarningLog.warn("keeping the old credentials: " + e, null);
       }
     }
     return credentials;

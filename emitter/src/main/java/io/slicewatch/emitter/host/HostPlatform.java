@@ -19,14 +19,14 @@ final class HostPlatform implements Platform {
   /** Incarnations must differ between processes that start alike, such as from one snapshot. */
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final EventLoop loop;
+  private final SenderLoop loop;
   private final HandshakeGate handshakes = new HandshakeGate();
   private final SpoolFiles spools;
   private final Supplier<@Nullable Credentials> credentials;
   private final NodesUser nodesUser;
 
   HostPlatform(
-      EventLoop loop,
+      SenderLoop loop,
       SpoolFiles spools,
       Supplier<@Nullable Credentials> credentials,
       NodesUser nodesUser) {
@@ -121,6 +121,6 @@ final class HostPlatform implements Platform {
 
   @Override
   public void warn(String message) {
-    Warnings.warn(message, null);
+    WarningLog.warn(message, null);
   }
 }

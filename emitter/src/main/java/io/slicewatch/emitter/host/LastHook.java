@@ -100,7 +100,7 @@ public final class LastHook extends Thread implements Executor {
         }
       }
     } catch (ClassNotFoundException | InterruptedException e) {
-      Warnings.warn("could not close the emitters at exit, so their spools await adoption", e);
+      WarningLog.warn("could not close the emitters at exit, so their spools await adoption", e);
     } finally {
       holding.countDown();
     }

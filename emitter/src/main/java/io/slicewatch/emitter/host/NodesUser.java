@@ -50,8 +50,8 @@ public final class NodesUser {
 
   private boolean hasTrustedNode() {
     return addresses.stream()
-        .map(Destination::parse)
-        .map(Destination::resolve)
+        .map(ClusterEndpoint::parse)
+        .map(ClusterEndpoint::resolve)
         .map(NodesUser::ownerOf)
         .anyMatch(owner -> owner.isPresent() && isTrusted(owner));
   }

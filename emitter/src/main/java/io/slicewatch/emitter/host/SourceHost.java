@@ -24,7 +24,7 @@ public final class SourceHost {
   private static String findZone() {
     String zone = System.getenv().getOrDefault("SLICEWATCH_ZONE", "").strip();
     if (!zone.matches("[\\w.:/-]{0,200}")) {
-      Warnings.warn(
+      WarningLog.warn(
           "SLICEWATCH_ZONE is ignored, since no node could have this --zone: " + zone, null);
       return "";
     }
@@ -38,7 +38,7 @@ public final class SourceHost {
     } else if (place.matches("[\\w.-]{1,63}/[\\w.-]{1,253}/[0-9a-f-]{32,36}")) {
       return new StringBuilder(place).insert(place.lastIndexOf('/'), "/pod").toString();
     } else if (!place.isEmpty()) {
-      Warnings.warn(
+      WarningLog.warn(
           VARIABLE
               + " is not CLUSTER/NODE or CLUSTER/NODE/POD_UID, so no reaper will retire"
               + " this process's sources: "

@@ -66,7 +66,7 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {
-      Warnings.warn("could not delete " + path, e);
+      WarningLog.warn("could not delete " + path, e);
     }
   }
 }

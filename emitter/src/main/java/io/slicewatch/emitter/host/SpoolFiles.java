@@ -114,7 +114,7 @@ final class SpoolFiles {
     if (roots.stream()
         .anyMatch(
             root -> Files.isWritable(root) && root.toFile().getUsableSpace() < likelyPeakBytes)) {
-      Warnings.warn("no room for a spool, so a crash will lose events. Tried " + failures, null);
+      WarningLog.warn("no room for a spool, so a crash will lose events. Tried " + failures, null);
       return SpoolMemory.unshared(bytes);
     }
     String message = "no place for a spool; set SLICEWATCH_SPOOL_DIR. Tried " + failures;

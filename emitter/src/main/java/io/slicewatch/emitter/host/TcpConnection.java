@@ -29,9 +29,9 @@ final class TcpConnection implements Platform.Connection {
   private static final int REDIALS = 2;
   private static final Pattern NEEDS_NO_LOOKUP = Pattern.compile("[0-9.]+|.*:.*|localhost");
 
-  private static final Executor LOOKUPS = Helpers.pool("slicewatch-dns", 4);
+  private static final Executor LOOKUPS = HelperThreads.pool("slicewatch-dns", 4);
 
-  private final EventLoop loop;
+  private final SenderLoop loop;
   private final HandshakeGate gate;
   private final Platform.Listener listener;
   private final @Nullable Credentials credentials;
@@ -55,7 +55,7 @@ final class TcpConnection implements Platform.Connection {
   }
 
   TcpConnection(
-      EventLoop loop,
+      SenderLoop loop,
       HandshakeGate gate,
       @Nullable Credentials credentials,
       NodesUser nodesUser,
@@ -82,7 +82,7 @@ final class TcpConnection implements Platform.Connection {
     Runnable start =
         () -> {
           awaitsTurn = false;
-          loop.execute(() -> guarded(() -> lookUp(Destination.parse(address))));
+          loop.execute(() -> guarded(() -> lookUp(ClusterEndpoint.parse(address))));
         };
     if (takesTurns) {
       leaveGate = () -> gate.leave(address, start);
@@ -111,10 +111,10 @@ final class TcpConnection implements Platform.Connection {
 
   private void lookUp(InetSocketAddress name) throws IOException {
     if (NEEDS_NO_LOOKUP.matcher(name.getHostString()).matches()) {
-      open(Destination.resolve(name));
+      open(ClusterEndpoint.resolve(name));
     } else {
       LOOKUPS.execute(() -> {
-        InetSocketAddress resolved = Destination.resolve(name);
+        InetSocketAddress resolved = ClusterEndpoint.resolve(name);
         loop.execute(() -> guarded(() -> open(resolved)));
       });
     }
@@ -209,7 +209,7 @@ final class TcpConnection implements Platform.Connection {
       try {
         key.channel().close();
       } catch (IOException e) {
-        Warnings.warn("could not close a connection", e);
+        WarningLog.warn("could not close a connection", e);
       }
     }
   }
@@ -282,7 +282,7 @@ final class TcpConnection implements Platform.Connection {
       int start = bytes.position() + Integer.BYTES;
       if (length == Protocol.UNAUTHORIZED) {
         String why = credentials == null ? "needs credentials" : "refuses these credentials";
-        Warnings.warn("the cluster " + why + " (" + Credentials.VARIABLE + ")", null);
+        WarningLog.warn("the cluster " + why + " (" + Credentials.VARIABLE + ")", null);
         throw new IOException("the cluster " + why);
       } else if (length <= 0 || length > Protocol.MAX_FRAME_BYTES) {
         throw new IOException("it does not speak this version of Slicewatch's protocol");

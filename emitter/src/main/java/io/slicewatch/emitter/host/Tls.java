@@ -22,7 +22,7 @@ final class Tls {
   private static final ByteBuffer RECORD = ByteBuffer.allocate(40 << 10);
 
   private static final Executor HANDSHAKES =
-      Helpers.pool("slicewatch-tls", Math.min(8, Runtime.getRuntime().availableProcessors()));
+      HelperThreads.pool("slicewatch-tls", Math.min(8, Runtime.getRuntime().availableProcessors()));
 
   private final SSLEngine engine;
   private final Executor senderThread;

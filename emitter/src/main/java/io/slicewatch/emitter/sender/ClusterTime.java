@@ -43,7 +43,7 @@ public final class ClusterTime {
 
   private final Platform platform;
   private final Jumps jumps;
-  private final Sleep sleep;
+  private final SuspendWatch sleep;
   private final ClockHistory history;
   private final long guessedOffsetNs;
   private volatile boolean known;
@@ -72,7 +72,7 @@ public final class ClusterTime {
     this.platform = platform;
     this.jumps = jumps;
     this.history = new ClockHistory(platform::monotonicNs, platform::unslewedNs);
-    this.sleep = new Sleep(platform);
+    this.sleep = new SuspendWatch(platform);
     this.wallOffsetNs = platform.wallNs() - platform.monotonicNs();
     this.guessedOffsetNs = wallOffsetNs;
   }

@@ -62,7 +62,7 @@ final class LaneConnection implements Platform.Listener {
   private final long phaseNs;
   private final long patienceNs;
   private final Runnable tick = this::tick;
-  private final Map<Integer, Party> parties = new LinkedHashMap<>(2);
+  private final Map<Integer, HandleOwner> owners = new LinkedHashMap<>(2);
   private final Standby standby;
   private int nextHandle;
   private boolean ticking;
@@ -104,8 +104,8 @@ final class LaneConnection implements Platform.Listener {
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
   }
 
-  void add(Party party) {
-    party.attach(this, nextHandle++);
+  void add(HandleOwner owner) {
+    owner.attach(this, nextHandle++);
     if (!ticking) {
       ticking = true;
       heardNs = platform.monotonicNs();
@@ -113,16 +113,16 @@ final class LaneConnection implements Platform.Listener {
       scheduleTick();
       followPrimary();
     }
-    party.send(false);
+    owner.send(false);
   }
 
-  void seat(Party party) {
-    parties.put(party.handle, party);
+  void seat(HandleOwner owner) {
+    owners.put(owner.handle, owner);
   }
 
   void remove(int handle) {
-    parties.remove(handle);
-    if (parties.isEmpty()) {
+    owners.remove(handle);
+    if (owners.isEmpty()) {
       endTrial();
       standby.end();
       disconnect("");
@@ -211,7 +211,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void tick() {
-    ticking = !parties.isEmpty();
+    ticking = !owners.isEmpty();
     if (!ticking) {
       return;
     }
@@ -225,10 +225,10 @@ final class LaneConnection implements Platform.Listener {
       if (owesFrame) {
         planFrame();
       }
-      for (Party party : parties.values()) {
-        party.tend();
-        if (owesFrame || party.state == Party.State.APART) {
-          party.send(owesFrame);
+      for (HandleOwner owner : owners.values()) {
+        owner.tend();
+        if (owesFrame || owner.state == HandleOwner.State.APART) {
+          owner.send(owesFrame);
         }
       }
     } finally {
@@ -306,11 +306,11 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
-  /** A party that has said hello or closed sends nothing more until it has its own answer. */
+  /** An owner that has said hello or closed sends nothing more until it has its own answer. */
   private boolean isOwedAnswer() {
-    return parties.values().stream()
+    return owners.values().stream()
         .anyMatch(
-            party -> party.state == Party.State.GREETING || party.state == Party.State.CLOSING);
+            owner -> owner.state == HandleOwner.State.GREETING || owner.state == HandleOwner.State.CLOSING);
   }
 
   private void followPrimary() {
@@ -474,9 +474,9 @@ final class LaneConnection implements Platform.Listener {
       sender.directory().learn(address, directory);
     }
 
-    Party party = reply instanceof Reply.ToSource own ? parties.get(own.handle()) : null;
-    if (party != null) {
-      party.receive((Reply.ToSource) reply);
+    HandleOwner owner = reply instanceof Reply.ToSource own ? owners.get(own.handle()) : null;
+    if (owner != null) {
+      owner.receive((Reply.ToSource) reply);
     }
   }
 
@@ -489,7 +489,7 @@ final class LaneConnection implements Platform.Listener {
 
   @Override
   public void drained() {
-    parties.values().forEach(party -> party.send(false));
+    owners.values().forEach(owner -> owner.send(false));
   }
 
   @Override
@@ -518,6 +518,6 @@ final class LaneConnection implements Platform.Listener {
     awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;
     creditNs = Reply.Credit.UNLIMITED;
-    List.copyOf(parties.values()).forEach(party -> party.disconnected(reason));
+    List.copyOf(owners.values()).forEach(owner -> owner.disconnected(reason));
   }
 }

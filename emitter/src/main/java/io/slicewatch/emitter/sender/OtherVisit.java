@@ -17,19 +17,19 @@ import io.slicewatch.wire.Request;
  * sent to two. Whoever finds the spool after a crash sends to one lane and parts from the other,
  * without needing to know how far the move had come.
  */
-final class OtherVisit extends Party {
+final class OtherVisit extends HandleOwner {
   /** A source does not keep records back for a lane that has not answered for longer. */
   private static final long WELCOME_LASTS_NS = 1_000_000_000;
 
   private final Sender sender;
-  private final Session session;
+  private final SourceSession session;
   private final Spool spool;
   private final Outbox outbox;
   private boolean arriving;
   private long floorNs = Long.MAX_VALUE;
   private long welcomedNs;
 
-  OtherVisit(Sender sender, Session session, Outbox outbox, boolean arriving) {
+  OtherVisit(Sender sender, SourceSession session, Outbox outbox, boolean arriving) {
     this.sender = sender;
     this.session = session;
     this.spool = session.spool();

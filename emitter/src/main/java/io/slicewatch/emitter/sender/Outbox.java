@@ -2,7 +2,7 @@ package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
-import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
@@ -38,10 +38,10 @@ final class Outbox {
   private final ClusterTime time;
   private final Sealer sealer;
   private final @Nullable Ring ring;
-  private final @Nullable Respite respite;
+  private final @Nullable OverflowBackoff overflowBackoff;
   private final @Nullable RefusedTimes refusedTimes;
-  private final RingReader reader;
-  private final RingReader.Cursor next;
+  private final SpoolReader reader;
+  private final SpoolReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
   private long sentSequence;
   private long acknowledgedEvents;
@@ -55,10 +55,10 @@ final class Outbox {
     this.time = time;
     this.sealer = new Sealer(spool, clock, time, ring == null);
     this.ring = ring;
-    this.respite = ring == null || spool.source().ownTimes() ? null : new Respite(ring, clock);
+    this.overflowBackoff = ring == null || spool.source().ownTimes() ? null : new OverflowBackoff(ring, clock);
     this.refusedTimes =
         ring != null && spool.source().ownTimes() ? new RefusedTimes(ring, clock) : null;
-    this.reader = new RingReader(spool, ring == null);
+    this.reader = new SpoolReader(spool, ring == null);
     this.next = reader.cursor();
   }
 
@@ -233,7 +233,7 @@ final class Outbox {
   }
 
   /** Blind stretches, jumps and refused times are of no one type. */
-  private static boolean isOfOneEvent(RingReader.Cursor record) {
+  private static boolean isOfOneEvent(SpoolReader.Cursor record) {
     return record.schemaIndex() >= 0;
   }
 
@@ -251,7 +251,7 @@ final class Outbox {
     return to;
   }
 
-  private void seal(RingReader.Cursor record) {
+  private void seal(SpoolReader.Cursor record) {
     if (!record.isSealed()) {
       if (record.kind() == Records.BLIND) {
         long drops = blindDrops();
@@ -285,7 +285,7 @@ final class Outbox {
   void settleClock() {
     if (clock.isProvisional()) {
       long end = reader.tailPosition();
-      for (RingReader.Cursor record = reader.cursor();
+      for (SpoolReader.Cursor record = reader.cursor();
           record.hasRecord() && record.position() < end;
           record.advance()) {
         sealer.convert(record);
@@ -323,15 +323,15 @@ final class Outbox {
 
   /** Call this every tick. */
   void tend() {
-    if (respite != null) {
-      respite.watch();
+    if (overflowBackoff != null) {
+      overflowBackoff.watch();
     }
   }
 
   /** The lane is applying backpressure. */
   void heldBack() {
-    if (respite != null) {
-      respite.heldBack();
+    if (overflowBackoff != null) {
+      overflowBackoff.heldBack();
     }
   }
 
@@ -349,7 +349,7 @@ final class Outbox {
    * @throws WireException if there never were that many
    */
   void acknowledge(long sequence, boolean isFlushing) {
-    RingReader.Cursor record = reader.acknowledged();
+    SpoolReader.Cursor record = reader.acknowledged();
     long beganNs = 0;
     while (record.sequence() < sequence) {
       if (!record.hasRecord() || !record.isSealed()) {
@@ -363,8 +363,8 @@ final class Outbox {
       beganNs = record.beganNs();
       record.advance();
     }
-    if (respite != null) {
-      respite.acknowledged(beganNs, record.hasRecord(), reader.isBlind(), isFlushing);
+    if (overflowBackoff != null) {
+      overflowBackoff.acknowledged(beganNs, record.hasRecord(), reader.isBlind(), isFlushing);
     }
     reader.free(ring == null ? chunk -> {} : ring::release);
     if (next.sequence() <= record.sequence()) {

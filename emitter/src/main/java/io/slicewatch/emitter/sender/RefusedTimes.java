@@ -2,7 +2,7 @@ package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
-import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.DropReason;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -49,7 +49,7 @@ public final class RefusedTimes {
   }
 
   /** Such a record stands for no event, and has the refused time as its cause. */
-  static boolean isRecordOfOne(RingReader.Cursor record) {
+  static boolean isRecordOfOne(SpoolReader.Cursor record) {
     return record.kind() == Records.KEYLESS
         && record.schemaIndex() < 0
         && record.reason() == DropReason.FUTURE;

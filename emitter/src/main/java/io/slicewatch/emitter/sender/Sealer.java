@@ -1,7 +1,7 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
-import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
@@ -63,7 +63,7 @@ final class Sealer {
   }
 
   /** Returns whether a record is sealed, or can be without another reading. */
-  boolean canSeal(RingReader.Cursor record) {
+  boolean canSeal(SpoolReader.Cursor record) {
     if (record.isTentative()) {
       long monotonicNs = record.tentativeMonotonicNs(time.monotonicNs());
       return isOfAnotherClock(monotonicNs) || history.confirms(monotonicNs);
@@ -75,7 +75,7 @@ final class Sealer {
   }
 
   /** Returns whether a record has yet to be sealed, and was emitted after a moment. */
-  boolean isNewerThan(RingReader.Cursor record, long monotonicNs) {
+  boolean isNewerThan(SpoolReader.Cursor record, long monotonicNs) {
     return hasMoment(record) && monotonicNs(record) > monotonicNs;
   }
 
@@ -102,7 +102,7 @@ final class Sealer {
    * Seals a record for which {@link #canSeal} does not hold, for a frame that is sent at a moment.
    * Returns false if it must wait for a reading.
    */
-  boolean sealTentatively(RingReader.Cursor record, long sendingNs) {
+  boolean sealTentatively(SpoolReader.Cursor record, long sendingNs) {
     if (!hasMoment(record) || record.kind() > Records.LOST || isNewerThan(record, sendingNs)) {
       return false;
     }
@@ -124,7 +124,7 @@ final class Sealer {
   }
 
   /** Returns the late bound of a tentative record, in the frame that it was sealed for. */
-  long tentativeLateNs(RingReader.Cursor record, long sendingNs) {
+  long tentativeLateNs(SpoolReader.Cursor record, long sendingNs) {
     long latestNs = latestNs(record.tentativeMonotonicNs(sendingNs), sendingNs);
     return late.cover(latestNs - record.timeNs(), record.timeNs());
   }
@@ -135,7 +135,7 @@ final class Sealer {
   }
 
   /** Finishes sealing a tentative record for which {@link #canSeal} holds. Its time stays. */
-  void confirm(RingReader.Cursor record) {
+  void confirm(SpoolReader.Cursor record) {
     long timeNs = record.timeNs();
     long earlyNs = record.earlyNs();
     long monotonicNs = record.tentativeMonotonicNs(time.monotonicNs());
@@ -158,12 +158,12 @@ final class Sealer {
         timeNs, earlyNs, late.cover(Math.max(0, interval.latestNs - timeNs), timeNs), liftNs);
   }
 
-  private long finalTimeNs(RingReader.Cursor record) {
+  private long finalTimeNs(SpoolReader.Cursor record) {
     return Math.max(record.timeNs(), Math.max(1, spool.floorNs()));
   }
 
   /** Turns a provisional stamp into a time, now that the cluster's is known. */
-  void convert(RingReader.Cursor record) {
+  void convert(SpoolReader.Cursor record) {
     long moment = record.timeNs();
     if (moment >= 0) {
       return;
@@ -192,7 +192,7 @@ final class Sealer {
   }
 
   /** Seals a record for which {@link #canSeal} holds. The start of a blind stretch is set. */
-  void seal(RingReader.Cursor record) {
+  void seal(SpoolReader.Cursor record) {
     long timeNs = finalTimeNs(record);
     long beganNs = record.kind() == Records.BLIND ? record.causeNs() : timeNs;
     if (isJump(record)) {
@@ -213,7 +213,7 @@ final class Sealer {
    * dropped. Any other jump starts after the promises, also those of events that got in just before
    * its record.
    */
-  private void sealJump(RingReader.Cursor record, long timeNs) {
+  private void sealJump(SpoolReader.Cursor record, long timeNs) {
     if (!record.wasBehind()) {
       spool.lowerEarliest(record.origin());
     }
@@ -222,7 +222,7 @@ final class Sealer {
     record.seal(timeNs, 0, Records.roundUp(record.causeNs() - timeNs), liftNs);
   }
 
-  private void sealMeasured(RingReader.Cursor record, long timeNs, long beganNs) {
+  private void sealMeasured(SpoolReader.Cursor record, long timeNs, long beganNs) {
     floorMonotonicNs = monotonicNs(record);
     history.find(floorMonotonicNs, interval);
     if (isAnchored(floorMonotonicNs)) {
@@ -248,7 +248,7 @@ final class Sealer {
   }
 
   /** What follows a blind stretch is after its end, so a run of stretches still moves promises. */
-  private void passStretch(RingReader.Cursor record, long earliestEndNs) {
+  private void passStretch(SpoolReader.Cursor record, long earliestEndNs) {
     if (record.kind() == Records.BLIND) {
       spool.raiseEarliest(earliestEndNs);
     }
@@ -263,7 +263,7 @@ final class Sealer {
 
   /** Rounding must not take a record back past what earlier ones allowed to be promised. */
   private void sealWithinPromises(
-      RingReader.Cursor record, long timeNs, long beganNs, long earlyNs, long lateNs, long liftNs) {
+      SpoolReader.Cursor record, long timeNs, long beganNs, long earlyNs, long lateNs, long liftNs) {
     long roomNs = Math.max(0, beganNs - spool.earliestNs());
     if (earlyNs + liftNs <= roomNs) {
       record.seal(timeNs, earlyNs, lateNs, liftNs);
@@ -273,14 +273,14 @@ final class Sealer {
   }
 
   /** Takes note of a sealed record that is about to be sent, perhaps again. */
-  void passed(RingReader.Cursor sealed) {
+  void passed(SpoolReader.Cursor sealed) {
     lastSealedNs = Math.max(lastSealedNs, sealed.timeNs());
     spool.raiseFloor(sealed.timeNs());
     spool.raiseEarliest(earliestFrom(sealed, false));
   }
 
   /** Returns a time that neither this record nor any later one can truly be earlier than. */
-  long earliestFrom(RingReader.Cursor record, boolean isTentative) {
+  long earliestFrom(SpoolReader.Cursor record, boolean isTentative) {
     if (record.isSealed()) {
       long marginNs = needsReadings() ? PROMISE_MARGIN_NS + record.earlyNs() / 2 : 0;
       return record.beganNs() - record.earlyNs() - record.liftNs() - marginNs;
@@ -318,7 +318,7 @@ final class Sealer {
     }
   }
 
-  private boolean hasMoment(RingReader.Cursor record) {
+  private boolean hasMoment(SpoolReader.Cursor record) {
     return needsReadings()
         && record.origin() < 0
         && !isOfAnotherClock(Records.monotonicNs(record.origin()));
@@ -329,12 +329,12 @@ final class Sealer {
     return adopted && monotonicNs > time.monotonicNs() + Records.MOMENT_GRAIN_NS;
   }
 
-  private long monotonicNs(RingReader.Cursor record) {
+  private long monotonicNs(SpoolReader.Cursor record) {
     return Math.max(floorMonotonicNs, Records.monotonicNs(record.origin()));
   }
 
   /** A record of a jump has the two ends of its stretch as its origin and its cause. */
-  static boolean isJump(RingReader.Cursor record) {
+  static boolean isJump(SpoolReader.Cursor record) {
     return record.kind() == Records.KEYLESS && record.reason() == DropReason.CLOCK;
   }
 }

@@ -13,7 +13,7 @@ final class SideConnection implements Platform.Listener {
   private final Platform platform;
   private final Platform.Connection socket;
   private final BiConsumer<SideConnection, Reply> heard;
-  private Platform.@Nullable Listener heir;
+  private Platform.@Nullable Listener successor;
   private Runnable onEnd = () -> {};
 
   /** Connects, and asks for the time. */
@@ -41,7 +41,7 @@ final class SideConnection implements Platform.Listener {
 
   /** Gives the connection to a listener, which hears all that follows. */
   Platform.Connection handTo(Platform.Listener listener) {
-    heir = listener;
+    successor = listener;
     return socket;
   }
 
@@ -51,8 +51,8 @@ final class SideConnection implements Platform.Listener {
 
   @Override
   public void frame(byte[] bytes, int offset, int length) {
-    if (heir != null) {
-      heir.frame(bytes, offset, length);
+    if (successor != null) {
+      successor.frame(bytes, offset, length);
       return;
     }
     try {
@@ -65,15 +65,15 @@ final class SideConnection implements Platform.Listener {
 
   @Override
   public void drained() {
-    if (heir != null) {
-      heir.drained();
+    if (successor != null) {
+      successor.drained();
     }
   }
 
   @Override
   public void closed(String reason) {
-    if (heir != null) {
-      heir.closed(reason);
+    if (successor != null) {
+      successor.closed(reason);
     } else {
       onEnd.run();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writers' side of a spool. Any number of threads append, and none ever waits for another.
  *
- * <p>A writer claims its bytes with one atomic add on the {@link Tail}, and publishes the record by
+ * <p>A writer claims its bytes with one atomic add on the {@link TailWord}, and publishes the record by
  * storing its length. So records are in order of their claims, and their stamps only nearly so: the
  * sender raises each to the one before it. A lock would keep stamps in order, but its holder can be
  * descheduled while every other thread of the application waits.
@@ -140,7 +140,7 @@ public final class Ring {
 
   /** Returns whether drops at the ring's end have no record. */
   public boolean isBlind() {
-    return Tail.has(spool.tail(), Tail.BLIND);
+    return TailWord.has(spool.tail(), TailWord.BLIND);
   }
 
   /** Returns whether so much is unacknowledged that the sender should not be lazy. */
@@ -164,8 +164,8 @@ public final class Ring {
     int claim = Records.align(Records.HEADER_BYTES + to - from);
     while (true) {
       long tail = spool.tail();
-      if (Tail.offset(tail) <= limit) {
-        long claimed = Words.getAndAdd(buffer, Spool.TAIL, claim);
+      if (TailWord.offset(tail) <= limit) {
+        long claimed = AtomicWords.getAndAdd(buffer, Spool.TAIL, claim);
         try {
           if (fill(claimed, shape, stamp, origin, causeNs, body, from, to)) {
             return Outcome.STORED;
@@ -179,10 +179,10 @@ public final class Ring {
           }
           throw e;
         }
-      } else if (Tail.has(tail, Tail.CLOSED)) {
+      } else if (TailWord.has(tail, TailWord.CLOSED)) {
         return Outcome.CLOSED;
       } else if (!tryNextChunk(tail)
-          && Words.compareAndSet(buffer, Spool.TAIL, tail, Tail.with(tail, Tail.BLIND))) {
+          && AtomicWords.compareAndSet(buffer, Spool.TAIL, tail, TailWord.with(tail, TailWord.BLIND))) {
         blindDrops.incrementAndGet();
         return Outcome.BLIND;
       }
@@ -200,14 +200,14 @@ public final class Ring {
       int from,
       int to) {
     int length = Records.HEADER_BYTES + to - from;
-    if (Tail.offset(claimed) + Records.align(length) > limit) {
+    if (TailWord.offset(claimed) + Records.align(length) > limit) {
       markEnd(claimed);
       return false;
     }
     int at = addressOf(claimed);
     begin(at, length, shape, stamp, origin, causeNs);
-    Words.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
-    Words.publishInt(buffer, at, length);
+    AtomicWords.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
+    AtomicWords.publishInt(buffer, at, length);
     return true;
   }
 
@@ -226,13 +226,13 @@ public final class Ring {
   }
 
   private int addressOf(long tail) {
-    return spool.chunkAddress(Tail.chunk(tail)) + Tail.offset(tail);
+    return spool.chunkAddress(TailWord.chunk(tail)) + TailWord.offset(tail);
   }
 
   /** Marks the chunk's end, if the caller is the one who took the tail past it. */
   private void markEnd(long tailBefore) {
-    if (Tail.offset(tailBefore) <= limit) {
-      Words.publishInt(buffer, addressOf(tailBefore), Records.END_OF_CHUNK);
+    if (TailWord.offset(tailBefore) <= limit) {
+      AtomicWords.publishInt(buffer, addressOf(tailBefore), Records.END_OF_CHUNK);
     }
   }
 
@@ -246,15 +246,15 @@ public final class Ring {
 
   /** Tries to move on from a full chunk. Returns false only if there is none to move to. */
   private boolean tryNextChunk(long tail) {
-    boolean isForRecordAlone = owesRecord && Tail.has(tail, Tail.BLIND);
+    boolean isForRecordAlone = owesRecord && TailWord.has(tail, TailWord.BLIND);
     int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? takeChunk() : -1;
     if (chunk < 0) {
       return false;
     }
     int address = spool.chunkAddress(chunk);
     int offset = Spool.FIRST_RECORD;
-    buffer.putInt(address, Tail.chunk(tail));
-    if (Tail.has(tail, Tail.BLIND)) {
+    buffer.putInt(address, TailWord.chunk(tail));
+    if (TailWord.has(tail, TailWord.BLIND)) {
       // A drop after this stamp changes the tail, and so fails the compare-and-set below.
       int shape = Records.shape(Records.BLIND, -1);
       begin(
@@ -270,8 +270,8 @@ public final class Ring {
     if (isForRecordAlone) {
       buffer.putInt(address + offset, Records.END_OF_CHUNK);
     }
-    long moved = Tail.movedTo(tail, chunk, isForRecordAlone ? layout.chunkBytes() : offset);
-    if (!Words.compareAndSet(buffer, Spool.TAIL, tail, moved)) {
+    long moved = TailWord.movedTo(tail, chunk, isForRecordAlone ? layout.chunkBytes() : offset);
+    if (!AtomicWords.compareAndSet(buffer, Spool.TAIL, tail, moved)) {
       for (int i = 0; i <= offset; i += Long.BYTES) {
         buffer.putLong(address + i, 0);
       }
@@ -308,9 +308,9 @@ public final class Ring {
     long closed;
     do {
       tail = spool.tail();
-      int toEnd = Tail.offset(tail) <= limit ? layout.chunkBytes() : 0;
-      closed = Tail.with(tail + toEnd, Tail.CLOSED);
-    } while (!Words.compareAndSet(buffer, Spool.TAIL, tail, closed));
+      int toEnd = TailWord.offset(tail) <= limit ? layout.chunkBytes() : 0;
+      closed = TailWord.with(tail + toEnd, TailWord.CLOSED);
+    } while (!AtomicWords.compareAndSet(buffer, Spool.TAIL, tail, closed));
     markEnd(tail);
   }
 
@@ -340,7 +340,7 @@ public final class Ring {
   /** For the sender: ends a blind stretch that no later event has ended, if there is room. */
   public void endBlindStretch() {
     long tail = spool.tail();
-    if (Tail.has(tail, Tail.BLIND) && !Tail.has(tail, Tail.CLOSED)) {
+    if (TailWord.has(tail, TailWord.BLIND) && !TailWord.has(tail, TailWord.CLOSED)) {
       tryNextChunk(tail);
     }
   }
@@ -356,7 +356,7 @@ public final class Ring {
     chunksAtLastTouch = used;
     for (; !memoryIsShort && touchedChunks < wanted; touchedChunks++) {
       for (int page = 0; page < layout.chunkBytes(); page += Spool.PAGE_BYTES) {
-        Words.getAndAdd(buffer, spool.chunkAddress(touchedChunks) + page, 0);
+        AtomicWords.getAndAdd(buffer, spool.chunkAddress(touchedChunks) + page, 0);
       }
     }
   }

@@ -103,8 +103,8 @@ public final class Spool {
     out.putInt(layout.knownDrops()).put(description).put(addresses);
     out.putInt(CHECKSUM, checksum(out, constantsBytes));
     spool.setVisits(Visits.first(NO_LANE));
-    spool.buffer.putLong(TAIL, Tail.movedTo(0, 0, FIRST_RECORD));
-    Words.publishInt(spool.buffer, 0, MAGIC);
+    spool.buffer.putLong(TAIL, TailWord.movedTo(0, 0, FIRST_RECORD));
+    AtomicWords.publishInt(spool.buffer, 0, MAGIC);
     return spool;
   }
 
@@ -116,7 +116,7 @@ public final class Spool {
    */
   public static Spool open(SpoolMemory memory) {
     ByteBuffer in = memory.buffer().duplicate().order(ByteOrder.BIG_ENDIAN);
-    int magic = in.capacity() < PAGE_BYTES ? 0 : Words.getInt(in, 0);
+    int magic = in.capacity() < PAGE_BYTES ? 0 : AtomicWords.getInt(in, 0);
     boolean readable = isReadable(magic);
     if (!readable && magic >>> 8 == MAGIC >>> 8) {
       throw new UnsupportedOperationException("a spool of version " + (magic & 0xFF));
@@ -164,17 +164,17 @@ public final class Spool {
   }
 
   public Visits visits() {
-    return Visits.of(Words.getLong(buffer, LANE));
+    return Visits.of(AtomicWords.getLong(buffer, LANE));
   }
 
   /** Records a step of a move, which must happen before a lane hears of it. */
   public void setVisits(Visits visits) {
-    Words.publishLong(buffer, LANE, visits.word());
+    AtomicWords.publishLong(buffer, LANE, visits.word());
   }
 
   /** Returns whether the source has picked a lane in this cluster. */
   public boolean isBoundTo(String clusterId) {
-    return lane() != NO_LANE && Words.getLong(buffer, CLUSTER) == fingerprint(clusterId);
+    return lane() != NO_LANE && AtomicWords.getLong(buffer, CLUSTER) == fingerprint(clusterId);
   }
 
   /**
@@ -192,7 +192,7 @@ public final class Spool {
   /** Records the lane, which must happen before anything is sent to it. */
   public void bind(String clusterId, int lane) {
     setVisits(Visits.first(NO_LANE));
-    Words.publishLong(buffer, CLUSTER, fingerprint(clusterId));
+    AtomicWords.publishLong(buffer, CLUSTER, fingerprint(clusterId));
     setVisits(Visits.first(lane));
   }
 
@@ -202,23 +202,23 @@ public final class Spool {
 
   /** Returns the least time that a record which is not yet sealed can get. */
   public long floorNs() {
-    return Words.getLong(buffer, FLOOR);
+    return AtomicWords.getLong(buffer, FLOOR);
   }
 
   /** Returns the earliest that a record which is not yet sealed can be said to have happened. */
   public long earliestNs() {
-    return hasOrigins ? Words.getLong(buffer, EARLIEST) : floorNs() - Protocol.V2_ERROR_NS;
+    return hasOrigins ? AtomicWords.getLong(buffer, EARLIEST) : floorNs() - Protocol.V2_ERROR_NS;
   }
 
   public void raiseEarliest(long timeNs) {
     if (timeNs > earliestNs()) {
-      Words.publishLong(buffer, EARLIEST, timeNs);
+      AtomicWords.publishLong(buffer, EARLIEST, timeNs);
     }
   }
 
   /** Takes back what was promised by a clock that has proved wrong. */
   public void lowerEarliest(long timeNs) {
-    Words.publishLong(buffer, EARLIEST, Math.min(timeNs, earliestNs()));
+    AtomicWords.publishLong(buffer, EARLIEST, Math.min(timeNs, earliestNs()));
   }
 
   /**
@@ -226,12 +226,12 @@ public final class Spool {
    * clock all come later. No record that is not yet sealed is from before that moment.
    */
   public void anchor(long monotonicNs, long earliestNs) {
-    Words.publishLong(buffer, ANCHOR, earliestNs - slowest(monotonicNs));
+    AtomicWords.publishLong(buffer, ANCHOR, earliestNs - slowest(monotonicNs));
   }
 
   /** Returns the earliest that a moment since the {@link #anchor} can have been, or 0 if none. */
   public long anchoredEarliestNs(long monotonicNs) {
-    long anchor = Words.getLong(buffer, ANCHOR);
+    long anchor = AtomicWords.getLong(buffer, ANCHOR);
     return anchor == 0 ? 0 : anchor + slowest(monotonicNs) - 1;
   }
 
@@ -251,43 +251,43 @@ public final class Spool {
 
   /** Returns the error bound that a source with its own times has stated. */
   public long ownErrorNs() {
-    return Words.getLong(buffer, OWN_ERROR);
+    return AtomicWords.getLong(buffer, OWN_ERROR);
   }
 
   public void setOwnError(long errorNs) {
-    Words.publishLong(buffer, OWN_ERROR, errorNs);
+    AtomicWords.publishLong(buffer, OWN_ERROR, errorNs);
   }
 
   /** Returns the kind of source. Spools of earlier releases have zeros there, and are plain. */
   public SourceKind kind() {
-    long kind = Words.getLong(buffer, KIND);
+    long kind = AtomicWords.getLong(buffer, KIND);
     return kind >= 0 && kind < KINDS.size() ? KINDS.get((int) kind) : SourceKind.PLAIN;
   }
 
   public void setKind(SourceKind kind) {
-    Words.publishLong(buffer, KIND, KINDS.indexOf(kind));
+    AtomicWords.publishLong(buffer, KIND, KINDS.indexOf(kind));
   }
 
   /** Returns whether the source's end is only a pause, whichever process brings it about. */
   public boolean endsInPause() {
-    return kind().isBridge() && Words.getLong(buffer, CLOSED_FOR_GOOD) == 0;
+    return kind().isBridge() && AtomicWords.getLong(buffer, CLOSED_FOR_GOOD) == 0;
   }
 
   /** Records that the application has closed the source, so that no successor is waited for. */
   public void closeForGood() {
-    Words.publishLong(buffer, CLOSED_FOR_GOOD, 1);
+    AtomicWords.publishLong(buffer, CLOSED_FOR_GOOD, 1);
   }
 
   /** Records that no event of the source will be earlier than this. */
   public void startAt(long timeNs) {
-    Words.publishLong(buffer, START, timeNs);
+    AtomicWords.publishLong(buffer, START, timeNs);
     raiseFloor(timeNs);
     raiseEarliest(timeNs);
   }
 
   public void raiseFloor(long timeNs) {
     if (timeNs > floorNs()) {
-      Words.publishLong(buffer, FLOOR, timeNs);
+      AtomicWords.publishLong(buffer, FLOOR, timeNs);
     }
   }
 
@@ -297,7 +297,7 @@ public final class Spool {
    * @throws WireException if they cannot
    */
   public void verifyRecords() {
-    RingReader.Cursor record = new RingReader(this, true).cursor();
+    SpoolReader.Cursor record = new SpoolReader(this, true).cursor();
     byte[] body = new byte[layout.chunkBytes()];
     for (long previousNs = 0; record.hasRecord(); record.advance()) {
       if ((record.isSealed() && record.timeNs() < previousNs) || !isWellFormed(record, body)) {
@@ -307,7 +307,7 @@ public final class Spool {
     }
   }
 
-  private boolean isWellFormed(RingReader.Cursor record, byte[] body) {
+  private boolean isWellFormed(SpoolReader.Cursor record, byte[] body) {
     int kind = record.kind();
     int type = record.schemaIndex();
     if (kind >= Records.BLIND) {
@@ -337,11 +337,11 @@ public final class Spool {
    * too: it may be past records that never arrived, and would promise that they do not exist.
    */
   public void discardRecords() {
-    Words.publishLong(buffer, FLOOR, Words.getLong(buffer, START));
-    Words.publishLong(buffer, EARLIEST, Words.getLong(buffer, START));
+    AtomicWords.publishLong(buffer, FLOOR, AtomicWords.getLong(buffer, START));
+    AtomicWords.publishLong(buffer, EARLIEST, AtomicWords.getLong(buffer, START));
     zeroChunk(0);
-    Words.publishLong(
-        buffer, TAIL, Tail.with(Tail.movedTo(0, 0, layout.chunkBytes()), Tail.BLIND | Tail.CLOSED));
+    AtomicWords.publishLong(
+        buffer, TAIL, TailWord.with(TailWord.movedTo(0, 0, layout.chunkBytes()), TailWord.BLIND | TailWord.CLOSED));
     setHead(0, acknowledgedSequence());
   }
 
@@ -358,11 +358,11 @@ public final class Spool {
   }
 
   long tail() {
-    return Words.getLong(buffer, TAIL);
+    return AtomicWords.getLong(buffer, TAIL);
   }
 
   long acknowledgedSequence() {
-    return Words.getLong(buffer, ACKNOWLEDGED);
+    return AtomicWords.getLong(buffer, ACKNOWLEDGED);
   }
 
   /** Returns whether a lane has acknowledged a record, and so is sure to know the source. */
@@ -371,21 +371,21 @@ public final class Spool {
   }
 
   void setAcknowledgedSequence(long sequence) {
-    Words.publishLong(buffer, ACKNOWLEDGED, sequence);
+    AtomicWords.publishLong(buffer, ACKNOWLEDGED, sequence);
   }
 
   /** Returns the oldest chunk in use. */
   int headChunk() {
-    return (int) Words.getLong(buffer, HEAD) & ((1 << Tail.CHUNK_BITS) - 1);
+    return (int) AtomicWords.getLong(buffer, HEAD) & ((1 << TailWord.CHUNK_BITS) - 1);
   }
 
   /** Returns the sequence number of the oldest chunk's first record. */
   long headSequence() {
-    return Words.getLong(buffer, HEAD) >>> Tail.CHUNK_BITS;
+    return AtomicWords.getLong(buffer, HEAD) >>> TailWord.CHUNK_BITS;
   }
 
   void setHead(int chunk, long firstSequence) {
-    Words.publishLong(buffer, HEAD, firstSequence << Tail.CHUNK_BITS | chunk);
+    AtomicWords.publishLong(buffer, HEAD, firstSequence << TailWord.CHUNK_BITS | chunk);
   }
 
   int chunkAddress(int chunk) {

@@ -1,6 +1,6 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +74,7 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
   }
 
   /** Stands in {@link #types} for the events that only one declaration of their name has missed. */
-  public static String ofDeclaration(EventType type) {
+  public static String ofDeclaration(RoutedType type) {
     return type.name() + "@" + type.index();
   }
 

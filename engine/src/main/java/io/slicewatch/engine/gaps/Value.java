@@ -2,7 +2,7 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
@@ -55,7 +55,7 @@ public record Value(long low, long high, String text) {
 
   /** An encoded event's fields, of which a dropped one has only its keys. */
   public static Map<String, Value> ofFields(
-      EventType type, byte[] bytes, int offset, boolean keysOnly) {
+      RoutedType type, byte[] bytes, int offset, boolean keysOnly) {
     Map<String, Value> fields = new HashMap<>();
     int[] offsets = new int[type.fieldTypes().length];
     type.locateFields(bytes, offset, keysOnly, offsets);

@@ -4,13 +4,13 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.Condition;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -49,7 +49,7 @@ final class JoinLayout {
     }
   }
 
-  final EventType type;
+  final RoutedType type;
   final List<String> cellNames;
   final List<BoundCells> triggers = new ArrayList<>();
 
@@ -70,7 +70,7 @@ final class JoinLayout {
   private final List<Field> lookedUpFields;
   private final int[] offsets;
 
-  JoinLayout(RuleVersion version, EventType type) {
+  JoinLayout(RuleVersion version, RoutedType type) {
     Rule rule = version.written();
     Expr test = type.declaration().condition();
     this.type = type;
@@ -94,7 +94,7 @@ final class JoinLayout {
                     name -> cellNames.indexOf(trigger.fieldByParameter().getOrDefault(name, "")))
                 .toArray();
         triggers.add(
-            new BoundCells(places, rule.feedsWindow(trigger) || Handover.changes(rule, trigger)));
+            new BoundCells(places, rule.feedsWindow(trigger) || HandoverSteps.changes(rule, trigger)));
       }
     }
   }

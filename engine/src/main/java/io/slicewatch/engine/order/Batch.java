@@ -60,7 +60,7 @@ final class Batch {
   final int typeBits;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
-  private @Nullable Tally tally;
+  private @Nullable TypeTally tally;
   private long[] passing = SourceRefs.NONE_PASSING;
 
   /** No event before this one is late. */
@@ -144,8 +144,8 @@ final class Batch {
     return false;
   }
 
-  Tally tally() {
-    tally = tally == null ? new Tally(this) : tally;
+  TypeTally tally() {
+    tally = tally == null ? new TypeTally(this) : tally;
     return tally;
   }
 

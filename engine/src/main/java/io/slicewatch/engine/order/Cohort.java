@@ -4,7 +4,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Rules with the same cut, stop and frontier, that have had as much of the next instant. */
-record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable Place reached) {
+record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable TracePlace reached) {
   static final Comparator<Cohort> LEADERS_FIRST =
       Comparator.comparingLong(Cohort::cutNs)
           .thenComparingLong(Cohort::stopNs)
@@ -13,5 +13,5 @@ record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable Place reached)
           .thenComparing(
               Cohort::reached,
               Comparator.nullsFirst(
-                  Comparator.comparingInt(Place::source).thenComparingLong(Place::sequence)));
+                  Comparator.comparingInt(TracePlace::source).thenComparingLong(TracePlace::sequence)));
 }

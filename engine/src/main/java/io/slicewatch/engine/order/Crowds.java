@@ -22,7 +22,7 @@ public final class Crowds {
   /** A gap reaches at least this much further than it must, so that a crowd makes few. */
   private static final long SPARE_NS = 100_000_000;
 
-  private final Map<Integer, Place> reachedByRule = new HashMap<>();
+  private final Map<Integer, TracePlace> reachedByRule = new HashMap<>();
   private final Map<Integer, Long> gapUntilNsByRule = new HashMap<>();
 
   /** Whether a rule has had part of the instant after its cut. Its state cannot be saved then. */
@@ -35,11 +35,11 @@ public final class Crowds {
   }
 
   /** The last event that a rule has had of the instant after its cut. */
-  @Nullable Place reached(int rule) {
+  @Nullable TracePlace reached(int rule) {
     return reachedByRule.isEmpty() ? null : reachedByRule.get(rule);
   }
 
-  void setReached(BitSet rules, @Nullable Place place) {
+  void setReached(BitSet rules, @Nullable TracePlace place) {
     rules.stream().forEach(rule -> reachedByRule.compute(rule, (_, _) -> place));
   }
 

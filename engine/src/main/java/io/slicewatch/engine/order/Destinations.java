@@ -2,7 +2,7 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.order.KeyHasher.KeyField;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +48,7 @@ final class Destinations {
   final @Nullable KeyField firstField;
   final @Nullable Lead firstLead;
 
-  Destinations(EventType type, KeyHasher hasher) {
+  Destinations(RoutedType type, KeyHasher hasher) {
     long[] anyHashes = new SplittableRandom(0).longs(type.fieldTypes().length).toArray();
     Map<Signature, Destination> distinct = new LinkedHashMap<>();
     BitSet hashed = new BitSet();

@@ -13,10 +13,10 @@ final class FilteredPass implements Pass {
   private final Passes passes;
   private final TraceSink sink;
   private final HeldView view;
-  private final Window window;
+  private final SortedWindow window;
   private final Extent extent;
 
-  FilteredPass(Passes passes, TraceSink sink, HeldView view, Window window, Extent extent) {
+  FilteredPass(Passes passes, TraceSink sink, HeldView view, SortedWindow window, Extent extent) {
     this.passes = passes;
     this.sink = sink;
     this.view = view;

@@ -23,12 +23,12 @@ final class HeldEvents {
   private static final int LEAST_RUN_EVENTS = 1 << 14;
 
   private final List<Batch> batches = new ArrayList<>();
-  private final @Nullable Backlog backlog;
+  private final @Nullable DiskBacklog backlog;
   private long memoryBytes;
   private long eventsInMemory;
 
   HeldEvents(@Nullable Spill spill) {
-    this.backlog = spill == null ? null : new Backlog(spill);
+    this.backlog = spill == null ? null : new DiskBacklog(spill);
   }
 
   void add(Batch batch) {
@@ -86,7 +86,7 @@ final class HeldEvents {
    * @param leadNs the cut of the rules that are furthest ahead
    * @param afterNsByType for each type, the time after which some rule still needs its events
    */
-  void fit(long maxBytes, long leadNs, Supplier<long[]> afterNsByType, Window scratch) {
+  void fit(long maxBytes, long leadNs, Supplier<long[]> afterNsByType, SortedWindow scratch) {
     if (backlog == null || memoryBytes <= maxBytes) {
       return;
     }
@@ -99,12 +99,12 @@ final class HeldEvents {
   }
 
   /** Moves every batch that spans an instant to disk, where its events are in the trace's order. */
-  void spillInstant(long timeNs, long maxBytes, Window scratch) {
+  void spillInstant(long timeNs, long maxBytes, SortedWindow scratch) {
     spill(batch -> batch.minNs <= timeNs && timeNs <= batch.maxNs, null, maxBytes, scratch);
   }
 
   private void spill(
-      Predicate<Batch> goes, long @Nullable [] afterNsByType, long maxBytes, Window scratch) {
+      Predicate<Batch> goes, long @Nullable [] afterNsByType, long maxBytes, SortedWindow scratch) {
     long runEvents = Math.max(LEAST_RUN_EVENTS, maxBytes / BYTES_PER_RUN_EVENT);
     List<Batch> going =
         batches.stream().filter(goes).sorted(Comparator.comparingLong(each -> each.minNs)).toList();

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.order.Backlog.Page;
+import io.slicewatch.engine.order.DiskBacklog.Page;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,10 +21,10 @@ final class HeldView {
   private record Ending(long maxNs, int events) {}
 
   private final List<Batch> batches;
-  private final @Nullable Backlog backlog;
+  private final @Nullable DiskBacklog backlog;
   private final @Nullable BitSet types;
 
-  HeldView(List<Batch> batches, @Nullable Backlog backlog, @Nullable BitSet types) {
+  HeldView(List<Batch> batches, @Nullable DiskBacklog backlog, @Nullable BitSet types) {
     this.batches = batches;
     this.backlog = backlog;
     this.types = types;
@@ -179,7 +179,7 @@ final class HeldView {
   }
 
   /** Picks from a stretch that has been loaded, for each batch up to a time of its own in that. */
-  void pick(Window window, long afterNs, long untilNs, ToLongFunction<Batch> endNs) {
+  void pick(SortedWindow window, long afterNs, long untilNs, ToLongFunction<Batch> endNs) {
     batches.forEach(batch -> window.pick(batch, afterNs, endNs.applyAsLong(batch), types));
     for (Page page : pages(afterNs, untilNs)) {
       window.pick(page.batch(), afterNs, endNs.applyAsLong(page.batch()), types);
@@ -222,7 +222,7 @@ final class HeldView {
    *
    * @param reached the last event that is not wanted, or null for the first piece
    */
-  Piece piece(long timeNs, @Nullable Place reached, Comparator<Place> order, long bytes) {
+  Piece piece(long timeNs, @Nullable TracePlace reached, Comparator<TracePlace> order, long bytes) {
     List<Page> left = new ArrayList<>(pages(timeNs - 1, timeNs));
     left.removeIf(page -> reached != null && order.compare(page.last, reached) <= 0);
     left.sort(Comparator.comparing(page -> page.last, order));
@@ -242,16 +242,16 @@ final class HeldView {
   final class Piece {
     private final long timeNs;
     private final List<Page> pages;
-    private final @Nullable Place after;
-    private final @Nullable Place last;
-    private final Comparator<Place> order;
+    private final @Nullable TracePlace after;
+    private final @Nullable TracePlace last;
+    private final Comparator<TracePlace> order;
 
     private Piece(
         long timeNs,
         List<Page> pages,
-        @Nullable Place after,
-        @Nullable Place last,
-        Comparator<Place> order) {
+        @Nullable TracePlace after,
+        @Nullable TracePlace last,
+        Comparator<TracePlace> order) {
       this.timeNs = timeNs;
       this.pages = pages;
       this.after = after;
@@ -260,19 +260,19 @@ final class HeldView {
     }
 
     /** Null if the piece ends the instant. */
-    @Nullable Place last() {
+    @Nullable TracePlace last() {
       return last;
     }
 
     /** Picks the events and lets go of the pages that they use up, or starts to fetch them. */
-    boolean pickIfLoaded(Window window) {
+    boolean pickIfLoaded(SortedWindow window) {
       if (backlog != null && !backlog.load(pages)) {
         return false;
       }
       for (Page page : pages) {
         int from = window.events.size();
         window.pick(page.batch(), timeNs - 1, timeNs, types);
-        window.events.keep(from, event -> holds(Place.of(window.events, event)));
+        window.events.keep(from, event -> holds(TracePlace.of(window.events, event)));
         if (page.maxNs == timeNs && holds(page.last)) {
           page.loaded = null;
         }
@@ -280,7 +280,7 @@ final class HeldView {
       return true;
     }
 
-    private boolean holds(Place place) {
+    private boolean holds(TracePlace place) {
       return (after == null || order.compare(place, after) > 0)
           && (last == null || order.compare(place, last) <= 0);
     }

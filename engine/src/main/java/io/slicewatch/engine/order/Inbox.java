@@ -196,7 +196,7 @@ public final class Inbox {
       long cutNs = sink.cutNs(rule);
       long limitNs = stopNs.applyAsLong(rule);
       long knownNs = frontierNs.applyAsLong(rule);
-      Place reached = crowds == null ? null : crowds.reached(rule);
+      TracePlace reached = crowds == null ? null : crowds.reached(rule);
       if (limitNs <= cutNs
           || (reached == null && lookahead != null && lookahead.awaits(rule, knownNs))) {
         continue;
@@ -237,7 +237,7 @@ public final class Inbox {
     passes.fit(maxBytes);
     if (held.memoryBytes() - paidBytes > maxBytes) {
       // A window of its own, since this one may grow far larger than any that is applied.
-      held.fit(maxBytes, leadNs, () -> neededAfterNs(cutNs), new Window(sources));
+      held.fit(maxBytes, leadNs, () -> neededAfterNs(cutNs), new SortedWindow(sources));
     }
   }
 

@@ -77,7 +77,7 @@ final class Passes {
   private Program program;
   private EventBlock block = new EventBlock(LEAST_BLOCK_EVENTS);
   private EventBlock around = new EventBlock(0);
-  private Window window;
+  private SortedWindow window;
   private int windowEvents = MOST_WINDOW_EVENTS;
   private long windowBytes = Long.MAX_VALUE;
   private long crowdBytes = Long.MAX_VALUE;
@@ -88,7 +88,7 @@ final class Passes {
     this.program = program;
     this.sources = sources;
     this.held = held;
-    this.window = new Window(sources);
+    this.window = new SortedWindow(sources);
   }
 
   void setProgram(Program program) {
@@ -113,7 +113,7 @@ final class Passes {
   }
 
   private void dropArrays() {
-    window = new Window(sources);
+    window = new SortedWindow(sources);
     block = new EventBlock(LEAST_BLOCK_EVENTS);
     around = new EventBlock(0);
   }
@@ -437,10 +437,10 @@ final class Passes {
   /** Applies the next piece of the instant after the cut. */
   private boolean advanceInInstant(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
     long timeNs = cohort.cutNs() + 1;
-    held.spillInstant(timeNs, windowBytes, new Window(sources));
+    held.spillInstant(timeNs, windowBytes, new SortedWindow(sources));
     HeldView.Piece piece =
         held.view(typesOf(rules))
-            .piece(timeNs, cohort.reached(), Place.order(sources), windowBytes);
+            .piece(timeNs, cohort.reached(), TracePlace.order(sources), windowBytes);
     if (!piece.pickIfLoaded(window)) {
       return false;
     }

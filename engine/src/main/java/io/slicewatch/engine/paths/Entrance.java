@@ -1,6 +1,6 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class Entrance {
   private final boolean isWhole;
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
-  private EventType eventType;
+  private RoutedType eventType;
   private boolean isWide;
   private long members;
   private long steadyMembers;
@@ -146,7 +146,7 @@ public final class Entrance {
     return anyRoute;
   }
 
-  public EventType eventType() {
+  public RoutedType eventType() {
     return eventType;
   }
 

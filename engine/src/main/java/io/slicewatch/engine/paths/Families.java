@@ -47,7 +47,7 @@ public final class Families {
     memberByRule = Arrays.copyOf(memberByRule, next.rules().size());
     next.rules().subList(known, next.rules().size()).stream()
         .filter(
-            rule -> rule.untilNs() == Long.MAX_VALUE && Obstacles.ofRule(rule.written()) == null)
+            rule -> rule.untilNs() == Long.MAX_VALUE && SieveObstacles.ofRule(rule.written()) == null)
         .sorted(Comparator.comparing(rule -> rule.layout().ownParameter() >= 0))
         .forEach(this::admit);
     int knownTypes = entrancesByType.length;
@@ -125,7 +125,7 @@ public final class Families {
     if (familyByRule[rule] != null) {
       return null;
     }
-    String obstacle = Obstacles.ofRule(program.rule(rule).written());
+    String obstacle = SieveObstacles.ofRule(program.rule(rule).written());
     return obstacle == null ? "it has stopped" : obstacle;
   }
 

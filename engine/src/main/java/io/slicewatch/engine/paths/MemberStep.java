@@ -1,6 +1,6 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.ColumnFrame;
@@ -71,9 +71,9 @@ final class MemberStep {
     this.firstNewWord = firstNewWord;
     this.lines = stored == null && !mayOpen ? new Line[0] : route.lines(state());
     this.first = lines.length == 0 ? null : lines[0];
-    this.isUnknown = Arrays.stream(lines).anyMatch(line -> Obstacles.ofLine(line.source()) != null);
+    this.isUnknown = Arrays.stream(lines).anyMatch(line -> SieveObstacles.ofLine(line.source()) != null);
 
-    int watchedState = stored == null ? Glimpse.ABSENT : stored.state();
+    int watchedState = stored == null ? StepState.ABSENT : stored.state();
     boolean isWatched =
         route.isLevel() && shape.family.interest(member).inUntraced(route.trigger(), watchedState);
     this.choiceOfNoLine = isWatched ? REFUSED : 0;

@@ -43,7 +43,7 @@ final class SumLines {
     boolean isEach = !lines[0].limitsPlaces();
     for (Line line : lines) {
       Transition source = line.source();
-      isEach &= Obstacles.ofLine(source) == null;
+      isEach &= SieveObstacles.ofLine(source) == null;
       isEach &= source.guard() == null || formOf(source.guard()) != Form.OTHER;
       boolean stays = line.target() == Line.STAY || line.target() == line.state();
       adding.set(

@@ -1,6 +1,6 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
@@ -239,7 +239,7 @@ final class Commutation {
 
   boolean commuteRoughly(int trigger, int other, int state) {
     return alwaysCommute(trigger, other)
-        || state == Glimpse.FROZEN
+        || state == StepState.FROZEN
         || (isSum(trigger, state)
             && commutingSums
                 .computeIfAbsent(

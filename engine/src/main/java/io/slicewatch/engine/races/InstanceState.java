@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Variables;
 import java.nio.ByteBuffer;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One instance, or its absence, as an immutable value.
  *
- * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
+ * @param state its index, {@link StepState#ABSENT} or {@link StepState#FROZEN}
  * @param variables packed one after another, and then perhaps {@link #INEXACT} plus a grade. It is
  *     null if they could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};
-  static final InstanceState ABSENT = untimed(Glimpse.ABSENT, NO_VARIABLES);
-  static final InstanceState FROZEN = untimed(Glimpse.FROZEN, NO_VARIABLES);
+  static final InstanceState ABSENT = untimed(StepState.ABSENT, NO_VARIABLES);
+  static final InstanceState FROZEN = untimed(StepState.FROZEN, NO_VARIABLES);
 
   /** No number or text ends with this byte, or with a higher one. */
   private static final int INEXACT = 0xF0;
@@ -30,9 +30,9 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
     return new InstanceState(state, variables, Moment.NEVER);
   }
 
-  static InstanceState of(Glimpse row, Variables declared, int storedErrorNs) {
+  static InstanceState of(StepState row, Variables declared, int storedErrorNs) {
     if (row.state < 0) {
-      return row.state == Glimpse.ABSENT ? ABSENT : FROZEN;
+      return row.state == StepState.ABSENT ? ABSENT : FROZEN;
     }
     byte[] variables = marked(pack(row.frame, declared), storedErrorNs);
     return new InstanceState(row.state, variables, Moment.inRow(row.deadlineNs, row.errorNs));
@@ -170,7 +170,7 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static InstanceState read(ByteReader in) {
     int state = (int) in.readSigned();
     if (state < 0) {
-      return state == Glimpse.ABSENT ? ABSENT : FROZEN;
+      return state == StepState.ABSENT ? ABSENT : FROZEN;
     }
     byte[] variables = in.readByte() == 0 ? null : in.readBytes();
     return new InstanceState(state, variables, Moment.read(in));

@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
@@ -126,7 +126,7 @@ final class KeyLinks {
     return plan != null ? plan : addPlan(program.type(type));
   }
 
-  private Plan addPlan(EventType type) {
+  private Plan addPlan(RoutedType type) {
     Map<List<Integer>, KeySet> byFields = new LinkedHashMap<>();
     boolean[] hashed = new boolean[type.fieldTypes().length];
     int end = 0;

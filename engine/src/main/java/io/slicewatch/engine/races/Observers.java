@@ -1,6 +1,6 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.races.Orders.Outcome;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ final class Observers {
       Scenario after = steps.asRows(steps.reachAsRows(trace, event.timeNs()), event);
       // What the trace freezes, the rows do.
       boolean computes =
-          steps.commutation.computes(event.trigger()) && after.stateMet() != Glimpse.FROZEN;
+          steps.commutation.computes(event.trigger()) && after.stateMet() != StepState.FROZEN;
       boolean matters = computes || after.hasFailed();
       trace = after.withoutFailures();
       if (!steps.isObserver(event)) {

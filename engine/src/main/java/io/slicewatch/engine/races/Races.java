@@ -6,7 +6,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
@@ -71,7 +71,7 @@ public final class Races implements Lookahead, VerdictSink {
   private final Engine engine;
   private final VerdictSink sink;
   private final Room room = new Room();
-  private final Glimpse scratch = new Glimpse();
+  private final StepState scratch = new StepState();
 
   /** For each {@link ErrorGrade}, a time after which no event that was applied has had it. */
   private final long[] gradeUntilNs = new long[1 << ErrorGrade.BITS];

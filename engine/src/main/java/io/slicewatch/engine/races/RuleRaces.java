@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -61,7 +61,7 @@ final class RuleRaces {
   final BindingMap frozen;
 
   private final SpillingMap timeErrors;
-  private final Glimpse scratch;
+  private final StepState scratch;
   private final Engine engine;
   private @Nullable Endings endings;
   private StoredTimes storedTimes;
@@ -72,7 +72,7 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
+  RuleRaces(Engine engine, RuleVersion rule, Room room, StepState scratch) {
     this.engine = engine;
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);

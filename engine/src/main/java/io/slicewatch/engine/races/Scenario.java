@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +35,7 @@ record Scenario(InstanceState[] instances, List<Failure> failures) {
    */
   InstanceState original(int level) {
     int parent = level;
-    while (parent > 0 && instances[parent].state() == Glimpse.ABSENT) {
+    while (parent > 0 && instances[parent].state() == StepState.ABSENT) {
       parent--;
     }
     return instances[parent];
@@ -49,7 +49,7 @@ record Scenario(InstanceState[] instances, List<Failure> failures) {
   /** The state in which the binding meets an event of its own. */
   int stateMet() {
     int state = original(top()).state();
-    return state == Glimpse.ABSENT ? 0 : state;
+    return state == StepState.ABSENT ? 0 : state;
   }
 
   Scenario with(int level, InstanceState instance) {

@@ -2,7 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Reach;
@@ -42,7 +42,7 @@ final class ScenarioSteps {
   long work;
 
   private final Variables declared;
-  private final Glimpse glimpse;
+  private final StepState glimpse;
   private final BitSet storingInPlace;
   private final boolean storesTimes;
   private final boolean keepsErrors;
@@ -54,7 +54,7 @@ final class ScenarioSteps {
   private final BitSet ignoringVariables = new BitSet();
 
   /** The glimpse is scratch space, which all rules of an engine may share. */
-  ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
+  ScenarioSteps(RuleVersion rule, StepState glimpse) {
     this.rule = rule;
     this.commutation = new Commutation(rule);
     this.timersStartTimers =
@@ -83,7 +83,7 @@ final class ScenarioSteps {
     int[] levels = rule.levels();
     InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
     for (int level = 0; level < instances.length; level++) {
-      engine.glimpse(rule.index(), binding.project(levels[level]), glimpse);
+      engine.stepState(rule.index(), binding.project(levels[level]), glimpse);
       instances[level] = plain(InstanceState.of(glimpse, declared, held(glimpse.storedErrorNs)));
     }
     return new Scenario(instances, List.of());
@@ -148,7 +148,7 @@ final class ScenarioSteps {
   /** The instance that a binding's own event steps, or copies. */
   InstanceState met(Scenario scenario) {
     InstanceState original = scenario.original(scenario.top());
-    return original.state() == Glimpse.ABSENT ? fresh : original;
+    return original.state() == StepState.ABSENT ? fresh : original;
   }
 
   /**
@@ -233,10 +233,10 @@ final class ScenarioSteps {
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
       InstanceState before = scenario.instances()[level];
-      boolean isCopy = before.state() == Glimpse.ABSENT && event.route().level() == level;
+      boolean isCopy = before.state() == StepState.ABSENT && event.route().level() == level;
       if (isCopy) {
         before = scenario.original(level);
-        boolean isFresh = before.state() == Glimpse.ABSENT && event.timeNs() < rule.drainFromNs();
+        boolean isFresh = before.state() == StepState.ABSENT && event.timeNs() < rule.drainFromNs();
         before = isFresh ? fresh : before;
         before = before.storing(held(event.errorNs()));
       }

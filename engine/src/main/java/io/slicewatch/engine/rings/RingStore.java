@@ -385,7 +385,7 @@ public final class RingStore {
       long afterNs,
       long untilNs,
       IntPredicate states,
-      Stays<RingInstance> stays,
+      ExpiryFilter<RingInstance> stays,
       int mostRows) {
     return handOverDue(
         rule,
@@ -408,7 +408,7 @@ public final class RingStore {
       long afterNs,
       long untilNs,
       IntPredicate states,
-      Stays<RingPart> stays,
+      ExpiryFilter<RingPart> stays,
       int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {

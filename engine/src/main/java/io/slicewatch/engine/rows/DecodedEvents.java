@@ -3,7 +3,7 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
 
@@ -14,7 +14,7 @@ import java.util.Arrays;
  *
  * <pre>
  * record = time; flags above source; index in the block above offset of the bytes;
- *          for each field: the cells that {@link EventType#decode} gives;
+ *          for each field: the cells that {@link RoutedType#decode} gives;
  *          for each binding of several keys: the cells that {@link BoundKeys} views
  * </pre>
  */
@@ -32,7 +32,7 @@ final class DecodedEvents {
 
   /** Returns the cell, in a record, of a key field's offset and length. Its hash is in the next. */
   static int cellOf(int field) {
-    return FIELDS + EventType.FIELD_CELLS * field;
+    return FIELDS + RoutedType.FIELD_CELLS * field;
   }
 
   /** Decodes an event, and returns its record. */
@@ -49,7 +49,7 @@ final class DecodedEvents {
     int start = byteCount;
     into[record + PLACE] = (long) event << Integer.SIZE | start;
     into[record + ORIGIN] =
-        (long) flags << Integer.SIZE | Cause.origin(block.source(event), block.errorGrade(event));
+        (long) flags << Integer.SIZE | ChangeCause.origin(block.source(event), block.errorGrade(event));
     into[record] = block.timeNs(event);
     append(
         from, offset, plan.type.decode(from, offset, flags != 0, program, into, record + FIELDS));
@@ -102,7 +102,7 @@ final class DecodedEvents {
     return origin(record) & Sources.MAX_SOURCES;
   }
 
-  /** See {@link Cause#origin}. */
+  /** See {@link ChangeCause#origin}. */
   int origin(int record) {
     return (int) cells[record + ORIGIN];
   }

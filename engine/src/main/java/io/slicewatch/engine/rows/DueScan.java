@@ -31,8 +31,8 @@ final class DueScan implements DueInstance {
             case RowPage page -> scan(page, afterNs, untilNs, visitor);
             case Group group when group.dueNs <= afterNs -> {}
             case Group group -> {
-              Kin kin = group.family.kin;
-              kin.forEachFrom(group.head, ref -> show(kin.table, store.address(ref), visitor));
+              PartialIndex partial = group.family.partial;
+              partial.forEachFrom(group.head, ref -> show(partial.table, store.address(ref), visitor));
             }
           }
         });
@@ -84,7 +84,7 @@ final class DueScan implements DueInstance {
 
   @Override
   public int errorNs() {
-    return ErrorGrade.errorNs(Cause.grade(row.enteredCause));
+    return ErrorGrade.errorNs(ChangeCause.grade(row.enteredCause));
   }
 
   @Override

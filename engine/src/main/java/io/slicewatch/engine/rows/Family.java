@@ -9,7 +9,7 @@ final class Family {
   static final int HEAP_BYTES = 160;
 
   final int id;
-  final Kin kin;
+  final PartialIndex partial;
   final Binding binding;
   final int hash;
 
@@ -18,9 +18,9 @@ final class Family {
 
   int size;
 
-  Family(int id, Kin kin, Binding binding, int hash, int states) {
+  Family(int id, PartialIndex partial, Binding binding, int hash, int states) {
     this.id = id;
-    this.kin = kin;
+    this.partial = partial;
     this.binding = binding;
     this.hash = hash;
     this.groups = new Group[states + 1];

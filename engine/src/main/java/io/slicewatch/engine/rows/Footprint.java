@@ -16,13 +16,13 @@ public final class Footprint {
 
   /** The row and its index slot at a level, if every key and text is a UUID. */
   public static int instanceBytes(RuleVersion rule, int levelMask) {
-    long kins =
+    long partials =
         rule.routes().stream()
             .mapToInt(Route::mask)
             .filter(other -> other != levelMask && (other & ~levelMask) == 0)
             .distinct()
             .count();
-    int bytes = new RowLayout(rule, levelMask, (int) kins).keysOffset;
+    int bytes = new RowLayout(rule, levelMask, (int) partials).keysOffset;
     bytes += Integer.bitCount(levelMask) * PACKED_UUID_BYTES;
     Variables variables = rule.variables();
     for (int variable = 0; variable < variables.count(); variable++) {

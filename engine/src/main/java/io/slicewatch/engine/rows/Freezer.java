@@ -32,8 +32,8 @@ final class Freezer {
     if (waitingRows >= batch(table.index, minBatch)) {
       waitingRows = 0;
       freeze(table.index, minBatch);
-      for (Kin kin : table.kins) {
-        freeze(kin.index, minBatch);
+      for (PartialIndex partial : table.partials) {
+        freeze(partial.index, minBatch);
       }
     }
   }
@@ -63,9 +63,9 @@ final class Freezer {
           long address = store.address(ref);
           table.loadKeys(address, keys);
           table.index.thaw(keys.hash, ref);
-          for (Kin kin : table.kins) {
-            if (kin.startsPlainList(address)) {
-              kin.index.thaw(keys.hash(kin.mask), ref);
+          for (PartialIndex partial : table.partials) {
+            if (partial.startsPlainList(address)) {
+              partial.index.thaw(keys.hash(partial.mask), ref);
             }
           }
         });

@@ -8,15 +8,15 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one kin's families, and the moves that make a parent's event cost by states.
+ * The groups of one partial index's families, and the moves that make a parent's event cost by states.
  *
  * <p>When a line treats every member alike, the groups in a state are joined and given a new state,
  * deadline and evidence, and no row is touched. A row learns of it when it next takes a step of its
  * own. The timers that rows had before go stale, and are swept as their pages come due. Rows of a
  * group that ended are removed a few at a time.
  *
- * <p>A table may have several kins, and a move in one leaves the others' groups out of date. So
- * only one kin at a time may have moved groups, and the others step their members one by one
+ * <p>A table may have several partial indexes, and a move in one leaves the others' groups out of date. So
+ * only one partial index at a time may have moved groups, and the others step their members one by one
  * meanwhile. When that has cost as much as the moved rows number, those are rewritten and the turn
  * passes.
  */
@@ -24,18 +24,18 @@ final class Groups {
   /** Smaller groups are joined by marking their rows again, which frees the group at once. */
   private static final int REMARK_BELOW = 8;
 
-  private final Kin kin;
+  private final PartialIndex partial;
   private final Table table;
   private final RowStore store;
   private final Numbered<Group> groups = new Numbered<>();
   private long movedRows;
 
-  /** How many members have been stepped one by one because another kin had moved groups. */
+  /** How many members have been stepped one by one because another partial index had moved groups. */
   private long steppedRows;
 
-  Groups(Kin kin) {
-    this.kin = kin;
-    this.table = kin.table;
+  Groups(PartialIndex partial) {
+    this.partial = partial;
+    this.table = partial.table;
     this.store = table.store;
   }
 
@@ -45,14 +45,14 @@ final class Groups {
 
   /** Tells whether groups hold the true states of their members, and so may move. */
   boolean areCurrent() {
-    return table.movedKin == null || kin.equals(table.movedKin);
+    return table.movedPartial == null || partial.equals(table.movedPartial);
   }
 
   /**
    * Notes that a family's groups cannot move for now, and tells whether that has come to cost as
-   * much as it would to write the other kin's moves into their rows.
+   * much as it would to write the other partial index's moves into their rows.
    */
-  boolean shouldDisplace(Kin other, Family family) {
+  boolean shouldDisplace(PartialIndex other, Family family) {
     steppedRows += family.size;
     if (steppedRows < other.groups.movedRows) {
       return false;
@@ -65,7 +65,7 @@ final class Groups {
   void forEachMovedRow(IntConsumer visitor) {
     groups.forEach(group -> {
       if (group.moved) {
-        kin.forEachFrom(group.head, visitor);
+        partial.forEachFrom(group.head, visitor);
       }
     });
   }
@@ -78,12 +78,12 @@ final class Groups {
       group = new Group(groups.reserve(), family, table.layout.numberCount());
       groups.put(group.id, group);
       family.attach(group, slot);
-      store.kinBytes += Group.heapBytes(table.layout.numberCount());
+      store.partialBytes += Group.heapBytes(table.layout.numberCount());
       group.head = ref;
     } else {
-      kin.setNext(store.address(group.tail), ref);
+      partial.setNext(store.address(group.tail), ref);
     }
-    kin.setLinks(address, group.tail, NONE, ~group.id);
+    partial.setLinks(address, group.tail, NONE, ~group.id);
     group.tail = ref;
     group.size++;
     group.holders++;
@@ -102,15 +102,15 @@ final class Groups {
 
   /** Takes a row out of its group, and returns its family, which may now be empty. */
   Family leave(long address, long weight) {
-    Group named = groups.get(~kin.mark(address));
+    Group named = groups.get(~partial.mark(address));
     Group root = named.root();
-    if (kin.previous(address) == NONE) {
-      root.head = kin.next(address);
+    if (partial.previous(address) == NONE) {
+      root.head = partial.next(address);
     }
-    if (kin.next(address) == NONE) {
-      root.tail = kin.previous(address);
+    if (partial.next(address) == NONE) {
+      root.tail = partial.previous(address);
     }
-    kin.unlink(address);
+    partial.unlink(address);
     root.weight -= weight;
     root.digest -= weight * (root.moved ? factor(root.move) : table.storedDigestFactor(address));
     root.family.size--;
@@ -142,7 +142,7 @@ final class Groups {
     table.run.timers.schedule(group, Timer.NEVER);
     if (group.moved) {
       movedRows -= group.size;
-      table.movedKin = movedRows == 0 ? null : kin;
+      table.movedPartial = movedRows == 0 ? null : partial;
     }
     group.moved = false;
   }
@@ -157,7 +157,7 @@ final class Groups {
     table.digest += group.digest;
     group.moved = true;
     movedRows += group.size;
-    table.movedKin = kin;
+    table.movedPartial = partial;
     if (target == Line.DONE) {
       group.family.attach(group, group.family.idleSlot());
       store.endedGroups.add(group);
@@ -183,8 +183,8 @@ final class Groups {
   }
 
   void clear() {
-    store.endedGroups.removeIf(group -> kin.equals(group.family.kin));
-    store.kinBytes -= (long) groups.size() * Group.heapBytes(table.layout.numberCount());
+    store.endedGroups.removeIf(group -> partial.equals(group.family.partial));
+    store.partialBytes -= (long) groups.size() * Group.heapBytes(table.layout.numberCount());
   }
 
   private Group unite(Group one, Group other) {
@@ -193,11 +193,11 @@ final class Groups {
     Group root = oneSurvives ? one : other;
     Group child = oneSurvives ? other : one;
     if (remark) {
-      for (int ref = child.head; ref != NONE; ref = kin.next(store.address(ref))) {
+      for (int ref = child.head; ref != NONE; ref = partial.next(store.address(ref))) {
         store.beforeChange(RowStore.pageOf(ref));
         long address = store.address(ref);
-        release(groups.get(~kin.mark(address)));
-        kin.setMark(address, ~root.id);
+        release(groups.get(~partial.mark(address)));
+        partial.setMark(address, ~root.id);
       }
       root.holders += child.size;
     } else {
@@ -205,8 +205,8 @@ final class Groups {
       root.holders++;
       root.rank = Math.max(root.rank, child.rank + 1);
     }
-    kin.setNext(store.address(root.tail), child.head);
-    kin.setPrevious(store.address(child.head), root.tail);
+    partial.setNext(store.address(root.tail), child.head);
+    partial.setPrevious(store.address(child.head), root.tail);
     root.tail = child.tail;
     root.size += child.size;
     root.weight += child.weight;
@@ -218,7 +218,7 @@ final class Groups {
   private void release(Group named) {
     for (Group group = named; group != null && --group.holders == 0; group = group.parent) {
       groups.remove(group.id);
-      store.kinBytes -= Group.heapBytes(table.layout.numberCount());
+      store.partialBytes -= Group.heapBytes(table.layout.numberCount());
     }
   }
 

@@ -31,7 +31,7 @@ final class MatchedBlock {
   final Matches matches = new Matches();
 
   /** By the numbers that matches have for them. */
-  Plan[] plans = {};
+  RoutePlan[] plans = {};
 
   private final RowEngine engine;
 
@@ -53,7 +53,7 @@ final class MatchedBlock {
   /** Call when the program has changed, or a rule's tables are gone. */
   void forgetPlans() {
     typePlans = new TypePlan[engine.program().types().size()];
-    plans = new Plan[8];
+    plans = new RoutePlan[8];
     planCount = 0;
   }
 
@@ -121,7 +121,7 @@ final class MatchedBlock {
     for (int i = from; i < to; i++) {
       int offset = events.offset(Matches.record(all[i]), Matches.cell(all[i]));
       sum += events.bytes[offset] + events.bytes[offset + events.length(Matches.cell(all[i]))];
-      Plan plan = plans[Matches.plan(all[i])];
+      RoutePlan plan = plans[Matches.plan(all[i])];
       sum += plan.run.index + plan.firstLines.length + (plan.table == null ? 0 : plan.table.level);
     }
     for (int i = from; i < to; i++) {
@@ -204,7 +204,7 @@ final class MatchedBlock {
     if (planCount == plans.length) {
       plans = Arrays.copyOf(plans, 2 * planCount);
     }
-    plans[planCount] = new Plan(gate.route, type, engine.run(gate.rule));
+    plans[planCount] = new RoutePlan(gate.route, type, engine.run(gate.rule));
     gate.plan = Matches.of(planCount++, type.bindingCell(gate.route, gate.route.mask()));
     return true;
   }

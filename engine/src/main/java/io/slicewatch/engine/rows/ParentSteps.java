@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParentSteps {
   /**
-   * Where a parent's event was interrupted: at a place in the listed members of a kin.
+   * Where a parent's event was interrupted: at a place in the listed members of a partial index.
    *
    * @param unlisted the first rows of the lists that are still to be added to those
    */
-  record Unfinished(int kin, IntStack members, int next, Deque<Integer> unlisted) {}
+  record Unfinished(int partial, IntStack members, int next, Deque<Integer> unlisted) {}
 
   /** What reading a page from disk costs, in steps. */
   private static final int STEPS_PER_READ = 128;
@@ -59,38 +59,38 @@ final class ParentSteps {
   }
 
   /** Steps an event's children, or goes on with them if it is {@link RuleRun#unfinished}. */
-  void applyEvent(Kin[] kins, Route route, BoundKeys keys, long eventNs, long eventCause) {
+  void applyEvent(PartialIndex[] partials, Route route, BoundKeys keys, long eventNs, long eventCause) {
     timeNs = eventNs;
     cause = eventCause;
-    RuleRun run = kins[0].table.run;
+    RuleRun run = partials[0].table.run;
     Unfinished before = run.unfinished;
     int first = 0;
     if (before != null) {
       run.unfinished = null;
       members = before.members;
       unlisted = before.unlisted;
-      stepChildren(kins, before.kin, before.next, route);
-      first = before.kin + 1;
+      stepChildren(partials, before.partial, before.next, route);
+      first = before.partial + 1;
     }
-    for (int kin = first; kin < kins.length && run.unfinished == null; kin++) {
-      stepKin(kins[kin], keys, route);
+    for (int partial = first; partial < partials.length && run.unfinished == null; partial++) {
+      stepPartial(partials[partial], keys, route);
       if (!unlisted.isEmpty()) {
-        stepChildren(kins, kin, 0, route);
+        stepChildren(partials, partial, 0, route);
       }
     }
   }
 
-  private void stepChildren(Kin[] kins, int kin, int from, Route route) {
-    Table table = kins[kin].table;
+  private void stepChildren(PartialIndex[] partials, int partial, int from, Route route) {
+    Table table = partials[partial].table;
     IntConsumer step = ref -> stepMember(table, ref, route);
     for (int next = from; next < members.size() || !unlisted.isEmpty(); ) {
       if (interruptions.isDue(table.run)) {
-        table.run.unfinished = new Unfinished(kin, members, next, unlisted);
+        table.run.unfinished = new Unfinished(partial, members, next, unlisted);
         members = new IntStack();
         unlisted = new ArrayDeque<>();
         return;
       } else if (!unlisted.isEmpty()) {
-        listSome(kins[kin]);
+        listSome(partials[partial]);
         continue;
       }
       int end = Math.min(members.size(), next + interruptions.sliceRows());
@@ -100,16 +100,16 @@ final class ParentSteps {
   }
 
   /** Lists a slice of members. All are listed before any is stepped, which changes the lists. */
-  private void listSome(Kin kin) {
+  private void listSome(PartialIndex partial) {
     int ref = unlisted.removeFirst();
     for (int left = interruptions.sliceRows(); left > 0 && ref != NONE; left--) {
-      boolean reads = countRead(kin.table, ref);
+      boolean reads = countRead(partial.table, ref);
       int listed = ref;
       long address = store.address(ref);
-      kin.groups.widenRanges(kin.groups.root(kin.mark(address)), address);
-      ref = kin.next(address);
+      partial.groups.widenRanges(partial.groups.root(partial.mark(address)), address);
+      ref = partial.next(address);
       addMember(listed);
-      if (reads && interruptions.isDue(kin.table.run)) {
+      if (reads && interruptions.isDue(partial.table.run)) {
         break;
       }
     }
@@ -142,21 +142,21 @@ final class ParentSteps {
    * leaves the group, which stays due for the rest.
    */
   void fireGroup(Group group, boolean watched, long timerCause) {
-    Kin kin = group.family.kin;
+    PartialIndex partial = group.family.partial;
     long dueNs = group.dueNs;
-    Line[] lines = kin.table.run.rule.timer(group.slot).lines();
+    Line[] lines = partial.table.run.rule.timer(group.slot).lines();
     Line line = treatAllAlike(lines) && !watched ? frame.step(lines) : null;
     if (line != null && !line.fails()) {
-      kin.groups.withdraw(group);
-      kin.groups.move(group, line.target(), frame.deadlineNs(), dueNs, timerCause);
+      partial.groups.withdraw(group);
+      partial.groups.move(group, line.target(), frame.deadlineNs(), dueNs, timerCause);
     } else {
       int most = interruptions.sliceRows();
       for (int ref = group.head;
           ref != NONE && members.size() < most;
-          ref = kin.next(store.address(ref))) {
+          ref = partial.next(store.address(ref))) {
         addMember(ref);
       }
-      Table table = kin.table;
+      Table table = partial.table;
       IntConsumer step = ref -> stepMember(table, ref, null);
       visitMembers(table, 0, members.size(), step, () -> table.run.hasMetOverflow);
       members.clear();
@@ -164,37 +164,37 @@ final class ParentSteps {
   }
 
   /** Steps or moves the rows of one table that contain the event's binding, or lists them. */
-  private void stepKin(Kin kin, BoundKeys keys, Route route) {
-    int found = kin.find(keys);
+  private void stepPartial(PartialIndex partial, BoundKeys keys, Route route) {
+    int found = partial.find(keys);
     if (found != NONE && !RowStore.isTag(found)) {
-      found = kin.promoteIfLong(found, keys);
+      found = partial.promoteIfLong(found, keys);
     }
     if (!RowStore.isTag(found)) {
       // A step keeps its row's place in a plain list, and leaves the other rows where they are.
       for (int ref = found, next; ref != NONE; ref = next) {
-        next = kin.next(store.address(ref));
-        stepper.stepRow(kin.table, ref, route);
+        next = partial.next(store.address(ref));
+        stepper.stepRow(partial.table, ref, route);
       }
       return;
     }
-    Kin mover = kin.table.movedKin;
+    PartialIndex mover = partial.table.movedPartial;
     if (mover != null
-        && !kin.groups.areCurrent()
-        && kin.groups.shouldDisplace(mover, kin.family(found))) {
+        && !partial.groups.areCurrent()
+        && partial.groups.shouldDisplace(mover, partial.family(found))) {
       writeOutMoves(mover);
-      stepKin(kin, keys, route);
+      stepPartial(partial, keys, route);
       return;
     }
-    if (kin.groups.areCurrent()) {
-      moveGroups(kin.family(found), route);
+    if (partial.groups.areCurrent()) {
+      moveGroups(partial.family(found), route);
     } else {
-      Arrays.stream(kin.family(found).groups).forEach(this::listSlotLater);
+      Arrays.stream(partial.family(found).groups).forEach(this::listSlotLater);
     }
   }
 
   /** Moves the groups that the event treats alike, and lists the members that it does not. */
   private void moveGroups(Family family, Route route) {
-    Kin kin = family.kin;
+    PartialIndex partial = family.partial;
     for (int state = 0; state < family.idleSlot(); state++) {
       Group first = family.groups[state];
       if (first == null) {
@@ -217,7 +217,7 @@ final class ParentSteps {
       int target = targets.pop();
       long deadlineNs =
           target == Line.DONE ? Timer.NEVER : route.rule().timer(target).fixedDeadlineNs(timeNs);
-      kin.groups.move(moving.removeLast(), target, deadlineNs, timeNs, cause);
+      partial.groups.move(moving.removeLast(), target, deadlineNs, timeNs, cause);
     }
   }
 
@@ -247,12 +247,12 @@ final class ParentSteps {
 
   /** Has all the members of a slot take a line that sets nothing and computes no deadline. */
   private void takeTogether(Group first, Line line) {
-    Kin kin = first.family.kin;
+    PartialIndex partial = first.family.partial;
     boolean moves = line.target() != Line.STAY;
-    if (line.fails() || (moves && !isWorthMoving(first, kin.leastMovedRows()))) {
+    if (line.fails() || (moves && !isWorthMoving(first, partial.leastMovedRows()))) {
       listSlotLater(first);
     } else if (moves) {
-      moving.add(kin.groups.gather(first));
+      moving.add(partial.groups.gather(first));
       targets.push(line.target());
     }
   }
@@ -267,7 +267,7 @@ final class ParentSteps {
   }
 
   /** Gives every row of a moved group its true state, so that no group overrules it. */
-  private void writeOutMoves(Kin mover) {
+  private void writeOutMoves(PartialIndex mover) {
     Table table = mover.table;
     mover.groups.forEachMovedRow(addMember);
     forEachMember(

@@ -1,6 +1,6 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.Memory;
@@ -31,10 +31,10 @@ final class PlainSteps {
   int take(int first, int end, Interest interest) {
     boolean idle = interest.isIdle();
     long[] matches = matched.matches.byRule;
-    Plan[] plans = matched.plans;
+    RoutePlan[] plans = matched.plans;
     for (int step = first; step < end; step++) {
       long match = matches[step];
-      Plan plan = plans[Matches.plan(match)];
+      RoutePlan plan = plans[Matches.plan(match)];
       Table table = plan.plainTable;
       int hash = matched.hash(match);
       if (table == null
@@ -56,13 +56,13 @@ final class PlainSteps {
    * Tells whether the gap hooks need not see an event first. They may look at other levels when a
    * timer fires, so if there are any, the timers before the event must have fired.
    */
-  private boolean isUnseen(Plan plan, Interest interest, long match, int hash) {
+  private boolean isUnseen(RoutePlan plan, Interest interest, long match, int hash) {
     return !(interest.inEvent(plan.trigger) && interest.sieve().passes(plan.trigger, hash))
         && (plan.run.tables.length == 1
             || plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match)));
   }
 
-  private boolean stepFresh(Plan plan, Table table, long match, int hash, Interest interest) {
+  private boolean stepFresh(RoutePlan plan, Table table, long match, int hash, Interest interest) {
     if (!plan.touchesOneRow || table.index.isFrozen(hash)) {
       return false;
     }
@@ -70,7 +70,7 @@ final class PlainSteps {
     long timeNs = events.timeNs(record);
     Line line = plan.firstLines[0];
     if (line == null || timeNs >= plan.run.drainFromNs) {
-      return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
+      return !interest.inUntraced(plan.trigger, StepState.ABSENT);
     }
     RowLayout layout = table.layout;
     layout.initialVariables(frame);
@@ -78,10 +78,10 @@ final class PlainSteps {
     if (MatchedBlock.isExtreme(plan.firstLines[0], frame)) {
       return false;
     } else if (line == null || !line.isSimple()) {
-      return line == null && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
+      return line == null && !interest.inUntraced(plan.trigger, StepState.ABSENT);
     }
     if (!line.keepsCopy()) {
-      return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
+      return !interest.inUntraced(plan.trigger, StepState.ABSENT);
     }
     int state = Math.max(0, line.target());
     long deadlineNs = line.deadlineNs(timeNs);
@@ -91,8 +91,8 @@ final class PlainSteps {
     layout.noteSize(size);
     int ref = place(table, size, state, deadlineNs, interest);
     long address = store.address(ref);
-    long cause = Cause.of(events.origin(record), plan.trigger, 0);
-    RowLayout.writeOpened(address, timeNs, Cause.in(cause, state));
+    long cause = ChangeCause.of(events.origin(record), plan.trigger, 0);
+    RowLayout.writeOpened(address, timeNs, ChangeCause.in(cause, state));
     if (line.target() == Line.STAY) {
       RowLayout.writeEntered(address, state, Row.NO_TIME, 0);
       layout.writeChanged(address, timeNs, cause);
@@ -105,14 +105,14 @@ final class PlainSteps {
     table.count(state, 1, weight * Row.digestFactor(state, deadlineNs));
     table.index.add(hash, ref);
     int next = 0;
-    for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
-      keys.view(events, record, record + plan.kinCells[next++], kin.mask);
-      kin.add(ref, address, keys, weight);
+    for (PartialIndex partial = table.firstPartial; partial != null; partial = partial.nextPartial) {
+      keys.view(events, record, record + plan.partialCells[next++], partial.mask);
+      partial.add(ref, address, keys, weight);
     }
     return true;
   }
 
-  private boolean stepStored(Plan plan, Table table, long match, long slot, Interest interest) {
+  private boolean stepStored(RoutePlan plan, Table table, long match, long slot, Interest interest) {
     int ref = Buckets.value(slot);
     long address = store.address(ref);
     int state = RowLayout.liveState(address);
@@ -141,16 +141,16 @@ final class PlainSteps {
       return line == null && !interest.inUntraced(plan.trigger, state);
     }
     int target = line.target();
-    if (line.keepsCopy() ? table.firstKin != null : interest.inUntraced(plan.trigger, state)) {
+    if (line.keepsCopy() ? table.firstPartial != null : interest.inUntraced(plan.trigger, state)) {
       return false;
     } else if (target == Line.STAY && !line.sets()) {
       return true;
     }
     store.beforeChange(RowStore.pageOf(ref));
     long factor = Row.digestFactor(state, deadlineNs);
-    long cause = Cause.of(events.origin(record), plan.trigger, state);
+    long cause = ChangeCause.of(events.origin(record), plan.trigger, state);
     if (line.sets()) {
-      layout.keepGrade(address, Cause.grade(cause));
+      layout.keepGrade(address, ChangeCause.grade(cause));
     }
     if (target == Line.STAY) {
       layout.writeChanged(address, timeNs, cause);
@@ -162,9 +162,9 @@ final class PlainSteps {
     int size = layout.plainSize(length);
     if (target == Line.DONE) {
       int next = 0;
-      for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
-        keys.view(events, record, record + plan.kinCells[next++], kin.mask);
-        kin.remove(ref, address, keys, weight);
+      for (PartialIndex partial = table.firstPartial; partial != null; partial = partial.nextPartial) {
+        keys.view(events, record, record + plan.partialCells[next++], partial.mask);
+        partial.remove(ref, address, keys, weight);
       }
       table.index.removeAt(slot, hash);
       table.shelves.end(ref, address, size);

@@ -66,9 +66,9 @@ final class Prefetch {
     this.pages = pages;
   }
 
-  /** Packs what to fetch of a table's rows: their size, and where the links of their kins are. */
-  static int shape(int rowBytes, int linksOffset, int kins) {
-    return Math.min(kins, Byte.MAX_VALUE) << 24
+  /** Packs what to fetch of a table's rows: their size, and where the links of their partial indexes are. */
+  static int shape(int rowBytes, int linksOffset, int partials) {
+    return Math.min(partials, Byte.MAX_VALUE) << 24
         | Math.min(linksOffset, LAST_IN_BLOCK) << 12
         | Math.min(rowBytes, LAST_IN_BLOCK);
   }
@@ -82,16 +82,16 @@ final class Prefetch {
   void fetchSteps(MatchedBlock matched, int from, int steps) {
     long[] matches = matched.matches.byRule;
     long[] cells = matched.events.cells;
-    Plan[] plans = matched.plans;
+    RoutePlan[] plans = matched.plans;
     for (int step = from; step < from + steps; step++) {
       long match = matches[step];
-      Plan plan = plans[Matches.plan(match)];
+      RoutePlan plan = plans[Matches.plan(match)];
       Table table = plan.table;
       if (table != null) {
         int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
         addUnlessRecent(table.index, hash, table.layout.shape, 2 * Matches.plan(match));
       }
-      for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
+      for (RoutePlan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
         int hash = (int) cells[Matches.record(match) + lookup.cell() + BoundKeys.HASH];
         int shape = lookup.layout().shape & lookup.shapeMask();
         addUnlessRecent(lookup.index(), hash, shape, 2 * Matches.plan(match) + 1);
@@ -234,9 +234,9 @@ final class Prefetch {
   private void addRow(Table table, long row) {
     table.loadKeys(row, keys);
     add(table.index, keys.hash, NO_ROW);
-    for (Kin kin : table.kins) {
-      if (kin.previous(row) == NONE) {
-        add(kin.index, keys.hash(kin.mask), NO_ROW);
+    for (PartialIndex partial : table.partials) {
+      if (partial.previous(row) == NONE) {
+        add(partial.index, keys.hash(partial.mask), NO_ROW);
       }
     }
     addNeighbours(row, table.layout.shape);
@@ -293,9 +293,9 @@ final class Prefetch {
 
   private void addNeighbours(long row, int shape) {
     int link = (shape >>> 12) & LAST_IN_BLOCK;
-    for (int kins = shape >>> 24; kins != 0; kins--, link += Kin.LINK_BYTES) {
-      addNeighbour(Memory.getInt(row + link + Kin.PREVIOUS), link + Kin.NEXT);
-      addNeighbour(Memory.getInt(row + link + Kin.NEXT), link + Kin.PREVIOUS);
+    for (int partials = shape >>> 24; partials != 0; partials--, link += PartialIndex.LINK_BYTES) {
+      addNeighbour(Memory.getInt(row + link + PartialIndex.PREVIOUS), link + PartialIndex.NEXT);
+      addNeighbour(Memory.getInt(row + link + PartialIndex.NEXT), link + PartialIndex.PREVIOUS);
     }
   }
 

@@ -25,8 +25,8 @@ final class Reporter {
           + " more";
 
   private final RowEngine engine;
-  private final Inspector inspector;
-  private final Watchers watchers;
+  private final RowInspector inspector;
+  private final WatchedRules watchedRules;
   private final VerdictSink sink;
   private final BooleanSupplier isOverflowing;
   private @Nullable LastVerdict last;
@@ -35,13 +35,13 @@ final class Reporter {
 
   Reporter(
       RowEngine engine,
-      Inspector inspector,
-      Watchers watchers,
+      RowInspector inspector,
+      WatchedRules watchedRules,
       VerdictSink sink,
       BooleanSupplier isOverflowing) {
     this.engine = engine;
     this.inspector = inspector;
-    this.watchers = watchers;
+    this.watchedRules = watchedRules;
     this.sink = sink;
     this.isOverflowing = isOverflowing;
   }
@@ -53,19 +53,19 @@ final class Reporter {
   }
 
   boolean watchesTimer(RuleRun run, int state) {
-    return watchers.interest(run.index).inTimer(state);
+    return watchedRules.interest(run.index).inTimer(state);
   }
 
   /** See {@link io.slicewatch.engine.GapHooks#untraced}. */
   void untraced(RuleRun run, Route route, int state, boolean ends) {
-    if (watchers.interest(run.index).inUntraced(route.trigger(), state)) {
-      watchers.hooks.untraced(route, block, event, state, ends);
-      watchers.ask(run.index);
+    if (watchedRules.interest(run.index).inUntraced(route.trigger(), state)) {
+      watchedRules.hooks.untraced(route, block, event, state, ends);
+      watchedRules.ask(run.index);
     }
   }
 
   void beforeTimer(Table table, int ref) {
-    watchers.tell(table.run.index, hooks -> hooks.beforeTimer(inspector.instance(table, ref)));
+    watchedRules.tell(table.run.index, hooks -> hooks.beforeTimer(inspector.instance(table, ref)));
   }
 
   /** Reports a {@code fail}. The row is as it was before the step; a timer has no route. */
@@ -107,12 +107,12 @@ final class Reporter {
     RuleVersion rule = table.run.rule;
     boolean owned =
         (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
-    boolean watched = !watchers.interest(rule.index()).isIdle();
+    boolean watched = !watchedRules.interest(rule.index()).isIdle();
     if (!owned && !watched) {
       return;
     }
     if (route == null) {
-      watchers.hooks.mayBeLater(rule, timeNs, Inspector.worstErrorNs(row));
+      watchedRules.hooks.mayBeLater(rule, timeNs, RowInspector.worstErrorNs(row));
     }
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = isOverflowing.getAsBoolean();
@@ -140,7 +140,7 @@ final class Reporter {
             outcome.kind() == Verdict.Kind.VIOLATION ? "" : OVERFLOW_REASON,
             List.of());
     if (watched) {
-      watchers.tell(
+      watchedRules.tell(
           rule.index(),
           hooks -> hooks.raised(rule.index(), binding, verdict, owned, route, block, event));
     } else {

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 final class RestOfBlock implements BooleanSupplier {
   private final RuleRun run;
   private final RowStore store;
-  private final EventLoop loop;
+  private final MatchLoop loop;
   private final Interruptions interruptions;
   private final EventBlock block;
   private final BitSet only = new BitSet();
@@ -16,7 +16,7 @@ final class RestOfBlock implements BooleanSupplier {
 
   /** Keeps the events from where the rule stopped. */
   RestOfBlock(
-      RuleRun run, EventBlock whole, RowStore store, EventLoop loop, Interruptions interruptions) {
+      RuleRun run, EventBlock whole, RowStore store, MatchLoop loop, Interruptions interruptions) {
     int event = run.takeStop();
     this.run = run;
     this.store = store;

@@ -39,9 +39,9 @@ final class RingBridge implements EngineRows {
   @Override
   public HashIndex index(int rule, int mask) {
     Table table = engine.run(rule).tables[0];
-    for (Kin kin : table.kins) {
-      if (kin.mask == mask) {
-        return kin.index;
+    for (PartialIndex partial : table.partials) {
+      if (partial.mask == mask) {
+        return partial.index;
       }
     }
     return table.index;
@@ -76,7 +76,7 @@ final class RingBridge implements EngineRows {
   @Override
   public void add(RingInstance instance) {
     Table table = engine.run(instance.rule).tables[0];
-    if (table.movedKin != null) {
+    if (table.movedPartial != null) {
       removeIfEnded(table, instance);
     }
     toRow(instance, table.run.rule, row);
@@ -115,7 +115,7 @@ final class RingBridge implements EngineRows {
   }
 
   private static long cause(RingInstance.Stamp stamp, int state) {
-    return Cause.of(Cause.origin(stamp.source, stamp.grade), stamp.trigger, state);
+    return ChangeCause.of(ChangeCause.origin(stamp.source, stamp.grade), stamp.trigger, state);
   }
 
   @Override
@@ -130,8 +130,8 @@ final class RingBridge implements EngineRows {
     table.layout.readVariables(store.address(ref), into.variables);
     into.rule = rule;
     into.state = row.state;
-    into.openedState = Cause.state(row.openedCause);
-    into.enteredFrom = Cause.state(row.enteredCause);
+    into.openedState = ChangeCause.state(row.openedCause);
+    into.enteredFrom = ChangeCause.state(row.enteredCause);
     fill(into.opened, row.openedNs, row.openedCause);
     fill(into.entered, row.enteredNs, row.enteredCause);
     fill(into.changed, row.changedNs, row.changedCause);
@@ -140,9 +140,9 @@ final class RingBridge implements EngineRows {
 
   private static void fill(RingInstance.Stamp stamp, long timeNs, long cause) {
     stamp.timeNs = timeNs;
-    stamp.source = Cause.source(cause);
-    stamp.grade = Cause.grade(cause);
-    stamp.trigger = Cause.trigger(cause);
+    stamp.source = ChangeCause.source(cause);
+    stamp.grade = ChangeCause.grade(cause);
+    stamp.trigger = ChangeCause.trigger(cause);
   }
 
   @Override

@@ -74,9 +74,9 @@ final class Row {
   /** Takes an arrow. A timer's time is as far off as that of the step that started it. */
   void enter(int target, long newDeadlineNs, long timeNs, long cause) {
     enteredNs = timeNs;
-    boolean byTimer = Cause.source(cause) == Cause.TIMER;
+    boolean byTimer = ChangeCause.source(cause) == ChangeCause.TIMER;
     enteredCause =
-        Cause.in(byTimer ? Cause.graded(cause, Cause.grade(enteredCause)) : cause, state);
+        ChangeCause.in(byTimer ? ChangeCause.graded(cause, ChangeCause.grade(enteredCause)) : cause, state);
     changedNs = NO_TIME;
     changedCause = 0;
     state = target;

@@ -159,15 +159,15 @@ final class RowCodec {
 
   private void writeStep(ByteWriter out, long sinceNs, long cause) {
     out.writeSigned(sinceNs);
-    int source = Cause.source(cause);
+    int source = ChangeCause.source(cause);
     long number = source < mapped.length ? mapped[source] : 0;
-    boolean isNew = number == 0 && source != Cause.TIMER;
+    boolean isNew = number == 0 && source != ChangeCause.TIMER;
     if (isNew) {
       number = ++sourceCount;
       map(source, sourceCount);
     }
-    long step = (number << triggerBits | Cause.trigger(cause)) << stateBits | Cause.state(cause);
-    out.writeVarint(step << gradeBits | Cause.grade(cause));
+    long step = (number << triggerBits | ChangeCause.trigger(cause)) << stateBits | ChangeCause.state(cause);
+    out.writeVarint(step << gradeBits | ChangeCause.grade(cause));
     if (isNew) {
       out.writeBytes(sources.nameUtf8(source));
       out.writeLong(sources.incarnation(source));
@@ -182,9 +182,9 @@ final class RowCodec {
       int length = in.readCount();
       map(++sourceCount, sources.intern(in.array(), in.skip(length), length, in.readLong()));
     }
-    return Cause.of(
-        Cause.origin(
-            number == 0 ? Cause.TIMER : mapped[number], (int) graded & ((1 << gradeBits) - 1)),
+    return ChangeCause.of(
+        ChangeCause.origin(
+            number == 0 ? ChangeCause.TIMER : mapped[number], (int) graded & ((1 << gradeBits) - 1)),
         (int) (packed >>> stateBits) & ((1 << triggerBits) - 1),
         (int) packed & ((1 << stateBits) - 1));
   }

@@ -10,7 +10,7 @@ import io.slicewatch.engine.EarlyStops;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
@@ -57,15 +57,15 @@ public final class RowEngine implements Engine {
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
-  private final Inspector inspector;
+  private final RowInspector inspector;
   private final DueScan dueScan = new DueScan(store);
   private final VerdictQueue verdicts;
   private final Races races;
   private final Windows windows = new Windows(this);
   private final Lookups lookups;
-  private final Watchers watchers;
+  private final WatchedRules watchedRules;
   private final Timers timers;
-  private final EventLoop loop;
+  private final MatchLoop loop;
   private Program program;
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
@@ -81,23 +81,23 @@ public final class RowEngine implements Engine {
     this.range = range;
     this.sources = sources;
     this.familySize = familySize;
-    this.inspector = new Inspector(this, store);
+    this.inspector = new RowInspector(this, store);
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
     this.races = new Races(this, caveats);
     this.lookups = new Lookups(this, earlyStops);
-    this.watchers = new Watchers(new Doubts(this, range, races));
+    this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     store.doubtBytes =
-        () -> watchers.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
+        () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
     Stepper stepper =
         new Stepper(
             store,
-            new Reporter(this, inspector, watchers, races, sink::isOverflowing),
+            new Reporter(this, inspector, watchedRules, races, sink::isOverflowing),
             spiller,
             interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions);
-    this.loop = new EventLoop(this, store, watchers, stepper, timers, interruptions);
+    this.loop = new MatchLoop(this, store, watchedRules, stepper, timers, interruptions);
     setProgram(program);
   }
 
@@ -172,9 +172,9 @@ public final class RowEngine implements Engine {
   @Override
   public void apply(GapNotice notice, BitSet rules) {
     requireOpen();
-    watchers.hooks.foresee(notice);
+    watchedRules.hooks.foresee(notice);
     lookups.foresee();
-    watchers.reset(runs.length);
+    watchedRules.reset(runs.length);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
       runAt(rule, notice.atNs(), () -> lookups.notice(index, notice));
@@ -193,7 +193,7 @@ public final class RowEngine implements Engine {
       return false;
     }
     action.run();
-    watchers.ask(rule);
+    watchedRules.ask(rule);
     return true;
   }
 
@@ -220,8 +220,8 @@ public final class RowEngine implements Engine {
     } else if (!fireTimers(rule, timeNs)) {
       return false;
     }
-    if (!watchers.interest(rule).isIdle()) {
-      watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
+    if (!watchedRules.interest(rule).isIdle()) {
+      watchedRules.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
     lookups.advance(rule, timeNs);
     caveats.beforeAdvance(program.rule(rule), timeNs);
@@ -280,7 +280,7 @@ public final class RowEngine implements Engine {
     windows.advanced(rule, ABANDONED);
     lookups.advance(rule, ABANDONED);
     races.forget(rule);
-    watchers.hooks.abandoned(rule, checkedNs);
+    watchedRules.hooks.abandoned(rule, checkedNs);
     spiller.relieveInPause(BEGINNING);
   }
 
@@ -303,7 +303,7 @@ public final class RowEngine implements Engine {
     started.forEach(run -> run.setProgram(next));
     runs = Arrays.copyOf(runs, rules);
     growCuts(rules);
-    watchers.reset(rules);
+    watchedRules.reset(rules);
     loop.forgetPlans();
     if (store.rings != null) {
       store.rings.setProgram(next);
@@ -365,30 +365,30 @@ public final class RowEngine implements Engine {
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
   byte[] saveDoubts() {
     ByteWriter out = new ByteWriter(256);
-    out.writeBytes(watchers.hooks.snapshot());
+    out.writeBytes(watchedRules.hooks.snapshot());
     races.write(out);
     return out.toArray();
   }
 
   void restoreDoubts(byte[] saved, int version, PositionRange from) {
     if (version == Chunks.WITHOUT_RACES) {
-      watchers.hooks.restore(saved, from);
+      watchedRules.hooks.restore(saved, from);
       return;
     }
     ByteReader in = new ByteReader(saved, 0, saved.length);
-    watchers.hooks.restore(in.readBytes(), from);
+    watchedRules.hooks.restore(in.readBytes(), from);
     races.read(in);
   }
 
   void restored() {
-    watchers.reset(runs.length);
+    watchedRules.reset(runs.length);
   }
 
   @Override
   public boolean holdsNothing(int rule) {
     return (runs[rule] == null || runs[rule].digest() == 0)
         && (store.rings == null || !store.rings.reader().hasInstances(rule))
-        && watchers.hooks.holdsNothing(rule);
+        && watchedRules.hooks.holdsNothing(rule);
   }
 
   @Override
@@ -396,7 +396,7 @@ public final class RowEngine implements Engine {
     RuleRun run = runs[rule];
     long inRings = store.rings == null ? 0 : store.rings.reader().digest(rule);
     // Only a rule's own engine makes gaps of late events. Others may have inherited some.
-    long ofGaps = lookups.isElsewhere(rule) ? 0 : watchers.hooks.digest(rule);
+    long ofGaps = lookups.isElsewhere(rule) ? 0 : watchedRules.hooks.digest(rule);
     return (run == null ? 0 : run.digest()) + inRings + ofGaps;
   }
 
@@ -421,7 +421,7 @@ public final class RowEngine implements Engine {
   public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
     store.pages.useStore(coldStore);
     spillSpace.limitTo(budget);
-    spiller.join(budget, races, watchers.hooks);
+    spiller.join(budget, races, watchedRules.hooks);
   }
 
   @Override
@@ -442,9 +442,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void glimpse(int rule, Binding binding, Glimpse into) {
+  public void stepState(int rule, Binding binding, StepState into) {
     requireOpen();
-    inspector.glimpse(rule, binding, into);
+    inspector.stepState(rule, binding, into);
   }
 
   @Override
@@ -500,12 +500,12 @@ public final class RowEngine implements Engine {
 
   @Override
   public GapHooks gaps() {
-    return watchers.hooks;
+    return watchedRules.hooks;
   }
 
   @Override
   public void askGaps(int rule) {
-    watchers.ask(rule);
+    watchedRules.ask(rule);
   }
 
   @Override
@@ -531,7 +531,7 @@ public final class RowEngine implements Engine {
       races.close();
       windows.close();
       lookups.close();
-      watchers.hooks.close();
+      watchedRules.hooks.close();
       store.close();
     }
   }

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * 14  when and why its variables last changed, if some line sets them and has no arrow
  *  8  the deadline, if some state computes it
  *  8  each variable that is a number
- * 12  the links of each {@link Kin}
+ * 12  the links of each {@link PartialIndex}
  *     the packed keys; each text variable as 4 bytes of length and UTF-8; padding to 4 bytes
  * </pre>
  *
@@ -61,7 +61,7 @@ final class RowLayout {
   private final boolean hasTexts;
   private final boolean storesTimes;
 
-  RowLayout(RuleVersion rule, int mask, int kins) {
+  RowLayout(RuleVersion rule, int mask, int partials) {
     this.variables = rule.variables();
     this.mask = mask;
     this.hasVariables = variables.count() > 0;
@@ -86,8 +86,8 @@ final class RowLayout {
     this.deadlineOffset = computesDeadline ? afterChanged : ABSENT;
     this.numbersOffset = afterChanged + (computesDeadline ? Long.BYTES : 0);
     this.linksOffset = numbersOffset + numbers.length * Long.BYTES;
-    this.keysOffset = linksOffset + kins * Kin.LINK_BYTES;
-    this.shape = Prefetch.shape(keysOffset, linksOffset, kins);
+    this.keysOffset = linksOffset + partials * PartialIndex.LINK_BYTES;
+    this.shape = Prefetch.shape(keysOffset, linksOffset, partials);
   }
 
   /** Takes in the states that an edit has added. They change the size of no row. */
@@ -143,7 +143,7 @@ final class RowLayout {
   }
 
   static long openedCause(long row) {
-    return Memory.getLong(row + OPENED_CAUSE) & Cause.MASK;
+    return Memory.getLong(row + OPENED_CAUSE) & ChangeCause.MASK;
   }
 
   static boolean isOverflowed(long row) {
@@ -202,7 +202,7 @@ final class RowLayout {
     into.overflowed = (head & OVERFLOWED) != 0;
     into.deadlineNs = deadlineNs(row, head, enteredNs);
     into.enteredNs = enteredNs;
-    into.enteredCause = head & Cause.MASK;
+    into.enteredCause = head & ChangeCause.MASK;
     into.changedNs = Row.AS_STORED;
   }
 
@@ -214,7 +214,7 @@ final class RowLayout {
       into.changedNs = Row.NO_TIME;
       into.changedCause = 0;
     } else if (into.changedNs == Row.AS_STORED) {
-      into.changedCause = Memory.getLong(row + changedOffset) & Cause.MASK;
+      into.changedCause = Memory.getLong(row + changedOffset) & ChangeCause.MASK;
       into.changedNs = Memory.getLong(row + changedOffset + CAUSE_BYTES);
     }
   }
@@ -280,13 +280,13 @@ final class RowLayout {
    * opening step, which is never forgotten, takes on the worst grade.
    */
   void keepGrade(long row, int grade) {
-    if (storesTimes && grade > Cause.grade(openedCause(row))) {
-      writeOpened(row, Memory.getLong(row + OPENED_NS), Cause.graded(openedCause(row), grade));
+    if (storesTimes && grade > ChangeCause.grade(openedCause(row))) {
+      writeOpened(row, Memory.getLong(row + OPENED_NS), ChangeCause.graded(openedCause(row), grade));
     }
   }
 
   int storedGrade(long row) {
-    return storesTimes ? Cause.grade(openedCause(row)) : ErrorGrade.EXACT;
+    return storesTimes ? ChangeCause.grade(openedCause(row)) : ErrorGrade.EXACT;
   }
 
   /** Writes all that a step may change. The keys must be there already. */
@@ -368,7 +368,7 @@ final class RowLayout {
   /** Notes the size of a new row, which stands for all when fetching ahead. */
   void noteSize(int size) {
     if (size != Prefetch.withoutLinks(shape)) {
-      shape = Prefetch.shape(size, linksOffset, (keysOffset - linksOffset) / Kin.LINK_BYTES);
+      shape = Prefetch.shape(size, linksOffset, (keysOffset - linksOffset) / PartialIndex.LINK_BYTES);
     }
   }
 

@@ -34,7 +34,7 @@ final class RowPage extends Due {
   long openedNs;
 
   /** For a cold page: where its rows' positions are listed, if they are. */
-  Whereabouts.@Nullable Sheet sheet;
+  ColdPositions.@Nullable Sheet sheet;
 
   long lastDeadlineNs;
 

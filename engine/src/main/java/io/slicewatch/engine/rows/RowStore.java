@@ -30,7 +30,7 @@ final class RowStore implements AutoCloseable {
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
   final Prefetch prefetch = new Prefetch(pages);
-  final Whereabouts whereabouts = new Whereabouts(pages);
+  final ColdPositions coldPositions = new ColdPositions(pages);
 
   /** The instances that the sieve steps, if there is a sieve. They share the slabs. */
   @Nullable RingStore rings;
@@ -61,7 +61,7 @@ final class RowStore implements AutoCloseable {
   boolean isShort;
 
   /** What families and groups take on the heap. */
-  long kinBytes;
+  long partialBytes;
 
   /** What reasoning about gaps takes, which counts against the same budget. */
   LongSupplier doubtBytes = () -> 0;
@@ -148,7 +148,7 @@ final class RowStore implements AutoCloseable {
       return pages.spill(id);
     }
     page.openedNs = openedNs(page);
-    whereabouts.note(page);
+    coldPositions.note(page);
     boolean hadRoom = pages.spill(id);
     if (hadRoom) {
       page.table.freezer.afterSpill(pages.count(id), minBatch);
@@ -195,7 +195,7 @@ final class RowStore implements AutoCloseable {
   long otherBytes() {
     return pages.otherBytes()
         + (long) pageObjects * RowPage.HEAP_BYTES
-        + kinBytes
+        + partialBytes
         + ringsHeapBytes()
         + (sieve == null ? 0 : sieve.bytes())
         + doubtBytes.getAsLong();
@@ -205,7 +205,7 @@ final class RowStore implements AutoCloseable {
   long heapBytes() {
     return pages.heapBytes()
         + (long) pageObjects * RowPage.HEAP_BYTES
-        + kinBytes
+        + partialBytes
         + ringsHeapBytes();
   }
 

@@ -194,7 +194,7 @@ final class Shelves {
     }
     timers.schedule(page, Timer.NEVER);
     store.holes -= page.rows;
-    store.whereabouts.forget(page);
+    store.coldPositions.forget(page);
     pages.free(page.id);
   }
 }

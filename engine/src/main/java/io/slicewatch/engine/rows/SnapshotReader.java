@@ -180,9 +180,9 @@ final class SnapshotReader implements Restore {
     Prefetch prefetch = table.store.prefetch;
     for (int i = 0; i < pending; i++) {
       prefetch.add(table.index, pendingKeys[i].hash, Prefetch.NO_ROW);
-      for (Kin kin : table.kins) {
+      for (PartialIndex partial : table.partials) {
         prefetch.add(
-            kin.index, pendingKeys[i].hash(kin.mask), Prefetch.withoutLinks(table.layout.shape));
+            partial.index, pendingKeys[i].hash(partial.mask), Prefetch.withoutLinks(table.layout.shape));
       }
     }
     prefetch.fetchLookups();

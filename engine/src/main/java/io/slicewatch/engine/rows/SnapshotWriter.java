@@ -35,15 +35,15 @@ final class SnapshotWriter implements Snapshot {
   /** What is left to write of one table. Pages are pairs of a number and the bytes used. */
   private static final class Part {
     final Table table;
-    final @Nullable Kin movedKin;
+    final @Nullable PartialIndex movedPartial;
     final @Nullable Row[] moves;
     final IntStack pages = new IntStack();
     int next;
 
     Part(Table table) {
       this.table = table;
-      this.movedKin = table.movedKin;
-      this.moves = movedKin == null ? new Row[0] : movedKin.groups.copyMoves();
+      this.movedPartial = table.movedPartial;
+      this.moves = movedPartial == null ? new Row[0] : movedPartial.groups.copyMoves();
     }
   }
 
@@ -84,7 +84,7 @@ final class SnapshotWriter implements Snapshot {
     this.windows = engine.windows().snapshotEntries(range);
     this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
-    Predicate<RowPage> isOutside = filter == null ? _ -> false : store.whereabouts.outside(filter);
+    Predicate<RowPage> isOutside = filter == null ? _ -> false : store.coldPositions.outside(filter);
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
         list(table, isOutside);
@@ -217,7 +217,7 @@ final class SnapshotWriter implements Snapshot {
       }
       layout.readHead(address, row);
       layout.readRest(address, row);
-      int mark = part.movedKin == null ? 0 : part.movedKin.mark(address);
+      int mark = part.movedPartial == null ? 0 : part.movedPartial.mark(address);
       Row move = mark < 0 ? part.moves[~mark] : null;
       if (move != null) {
         row.follow(move);

@@ -3,7 +3,7 @@ package io.slicewatch.engine.rows;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -52,7 +52,7 @@ final class Stepper {
   }
 
   /** Applies an event that the gap hooks have an interest in. Earlier timers must have fired. */
-  void applyWatched(Plan plan, DecodedEvents events, long match) {
+  void applyWatched(RoutePlan plan, DecodedEvents events, long match) {
     isWatched = true;
     applyEvent(plan, events, match);
     isWatched = false;
@@ -63,13 +63,13 @@ final class Stepper {
    * row: then this does nothing, and returns false, if that row's own timer is overdue. A parent's
    * event that is left {@link RuleRun#unfinished} goes on when it is applied again.
    */
-  boolean applyEvent(Plan plan, DecodedEvents events, long match) {
+  boolean applyEvent(RoutePlan plan, DecodedEvents events, long match) {
     if (store.wokenPage != 0) {
       store.thawWokenPage();
     }
     int record = Matches.record(match);
     timeNs = events.timeNs(record);
-    cause = Cause.of(events.origin(record), plan.trigger, 0);
+    cause = ChangeCause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
     eventKeys.view(events, record, Matches.cell(match), plan.mask);
     if (plan.route.hasWindows()) {
@@ -88,12 +88,12 @@ final class Stepper {
         }
         step(table, ref, address, eventKeys, plan.route, plan.firstLines[row.state]);
       } else if (!stepCopy(table, plan)) {
-        untraced(table, plan.route, Glimpse.ABSENT, false);
+        untraced(table, plan.route, StepState.ABSENT, false);
       }
     }
-    if (plan.kins != null) {
+    if (plan.partials != null) {
       isWatched = false;
-      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause);
+      parents.applyEvent(plan.partials, plan.route, eventKeys, timeNs, cause);
     }
     return true;
   }
@@ -108,13 +108,13 @@ final class Stepper {
   /** Fires the timer that a moved group holds, for all of its members or the first few. */
   void fireGroup(Group group) {
     startTimer(group.dueNs);
-    boolean watched = reporter.watchesTimer(group.family.kin.table.run, group.slot);
+    boolean watched = reporter.watchesTimer(group.family.partial.table.run, group.slot);
     parents.fireGroup(group, watched, cause);
   }
 
   private void startTimer(long deadlineNs) {
     timeNs = deadlineNs;
-    cause = Cause.of(Cause.TIMER, 0, 0);
+    cause = ChangeCause.of(ChangeCause.TIMER, 0, 0);
     frame.timer(deadlineNs);
   }
 
@@ -193,7 +193,7 @@ final class Stepper {
    * Steps a copy of the largest instance inside a binding that has none, or a fresh one, and tells
    * whether the copy is kept.
    */
-  private boolean stepCopy(Table table, Plan plan) {
+  private boolean stepCopy(Table table, RoutePlan plan) {
     if (!loadOriginal(table, eventKeys)) {
       return false;
     }
@@ -210,9 +210,9 @@ final class Stepper {
     } else {
       return false;
     }
-    row.settingGrade = Math.max(row.settingGrade, Cause.grade(row.openedCause));
+    row.settingGrade = Math.max(row.settingGrade, ChangeCause.grade(row.openedCause));
     row.openedNs = timeNs;
-    row.openedCause = Cause.in(cause, row.state);
+    row.openedCause = ChangeCause.in(cause, row.state);
     table.insert(eventKeys, row, frame);
     return true;
   }
@@ -269,10 +269,10 @@ final class Stepper {
       row.enter(line.target(), frame.deadlineNs(), timeNs, cause);
     } else if (line.sets()) {
       row.changedNs = timeNs;
-      row.changedCause = Cause.in(cause, row.state);
+      row.changedCause = ChangeCause.in(cause, row.state);
     }
     if (line.sets()) {
-      int grade = Cause.grade(line.target() >= 0 ? row.enteredCause : cause);
+      int grade = ChangeCause.grade(line.target() >= 0 ? row.enteredCause : cause);
       row.settingGrade = Math.max(row.settingGrade, grade);
     }
   }

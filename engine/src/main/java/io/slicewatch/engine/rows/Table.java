@@ -30,14 +30,14 @@ final class Table {
   final RowLayout layout;
   final HashIndex index;
   final Shelves shelves;
-  final Kin[] kins;
+  final PartialIndex[] partials;
   final RowStore store;
   final Freezer freezer;
 
   /**
-   * The kins again, as a list: most tables have none or one, and a loop over an array costs more.
+   * The partial indexes again, as a list: most tables have none or one, and a loop over an array costs more.
    */
-  final @Nullable Kin firstKin;
+  final @Nullable PartialIndex firstPartial;
 
   /** Live instances by their true state. */
   final long[] countByState;
@@ -45,13 +45,13 @@ final class Table {
   /** The sum, over live instances, of weight times {@link Row#digestFactor}. */
   long digest;
 
-  /** The one kin that has moved groups at present, if any has. */
-  @Nullable Kin movedKin;
+  /** The one partial index that has moved groups at present, if any has. */
+  @Nullable PartialIndex movedPartial;
 
   Table(RuleRun run, int level, RowStore store, int familySize) {
     RuleVersion rule = run.rule;
     int levelMask = rule.levels()[level];
-    int[] kinMasks =
+    int[] partialMasks =
         rule.routes().stream()
             .mapToInt(Route::mask)
             .filter(other -> other != levelMask && (other & ~levelMask) == 0)
@@ -61,25 +61,25 @@ final class Table {
     this.level = level;
     this.mask = levelMask;
     this.store = store;
-    this.layout = new RowLayout(rule, mask, kinMasks.length);
+    this.layout = new RowLayout(rule, mask, partialMasks.length);
     this.index = new HashIndex(store.slabs);
     this.freezer = new Freezer(this, store);
     this.shelves = new Shelves(this, store, run.timers, rule.mostStates());
     this.countByState = new long[rule.mostStates()];
-    this.kins = new Kin[kinMasks.length];
-    Kin next = null;
-    for (int i = kins.length - 1; i >= 0; i--) {
-      next = new Kin(this, kinMasks[i], layout.linksOffset + i * Kin.LINK_BYTES, familySize, next);
-      kins[i] = next;
+    this.partials = new PartialIndex[partialMasks.length];
+    PartialIndex next = null;
+    for (int i = partials.length - 1; i >= 0; i--) {
+      next = new PartialIndex(this, partialMasks[i], layout.linksOffset + i * PartialIndex.LINK_BYTES, familySize, next);
+      partials[i] = next;
     }
-    this.firstKin = next;
+    this.firstPartial = next;
   }
 
-  /** Returns the kin for a mask that is inside this level, if an event has that mask. */
-  @Nullable Kin kin(int kinMask) {
-    for (Kin kin : kins) {
-      if (kin.mask == kinMask) {
-        return kin;
+  /** Returns the partial index for a mask that is inside this level, if an event has that mask. */
+  @Nullable PartialIndex partial(int partialMask) {
+    for (PartialIndex partial : partials) {
+      if (partial.mask == partialMask) {
+        return partial;
       }
     }
     return null;
@@ -97,7 +97,7 @@ final class Table {
     return index.hasFrozen() ? findFrozen(index, keys, mask) : RowStore.NONE;
   }
 
-  /** Ends a look-up of some keys that the buckets of this table's index, or a kin's, lacked. */
+  /** Ends a look-up of some keys that the buckets of this table's index, or a partial index's, lacked. */
   int findFrozen(HashIndex searched, BoundKeys keys, int keysMask) {
     int ref = freezer.thaw(searched, keys.hash(keysMask));
     return ref != RowStore.NONE && hasKeys(ref, keys, keysMask) ? ref : RowStore.NONE;
@@ -109,7 +109,7 @@ final class Table {
 
   /** Returns the group that overrules a row, if one does. */
   @Nullable Group movedGroup(long address) {
-    return movedKin == null ? null : movedKin.movedGroup(address);
+    return movedPartial == null ? null : movedPartial.movedGroup(address);
   }
 
   /** Returns a row's true state, which is {@link Line#DONE} if its group has ended. */
@@ -167,9 +167,9 @@ final class Table {
 
   void link(int ref, BoundKeys keys) {
     index.add(keys.hash, ref);
-    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
+    for (PartialIndex partial = firstPartial; partial != null; partial = partial.nextPartial) {
       long address = store.address(ref);
-      kin.add(ref, address, keys, layout.weight(address, keys.hash));
+      partial.add(ref, address, keys, layout.weight(address, keys.hash));
     }
   }
 
@@ -179,8 +179,8 @@ final class Table {
     int size = layout.size(keys, frame);
     store.beforeChange(RowStore.pageOf(ref));
     long oldWeight = retire(address, keys.hash, row);
-    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
-      kin.beforeUpdate(address, oldWeight);
+    for (PartialIndex partial = firstPartial; partial != null; partial = partial.nextPartial) {
+      partial.beforeUpdate(address, oldWeight);
     }
     int newRef = ref;
     long newAddress = address;
@@ -192,8 +192,8 @@ final class Table {
     }
     layout.write(newAddress, row, frame);
     long weight = admit(newAddress, keys.hash, row);
-    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
-      kin.afterUpdate(ref, address, newRef, newAddress, keys, weight);
+    for (PartialIndex partial = firstPartial; partial != null; partial = partial.nextPartial) {
+      partial.afterUpdate(ref, address, newRef, newAddress, keys, weight);
     }
     if (newRef != ref) {
       shelves.end(ref, address, oldSize);
@@ -203,8 +203,8 @@ final class Table {
   /** Ends an instance that was read into {@code row}. */
   void remove(int ref, long address, BoundKeys keys, Row row) {
     store.beforeChange(RowStore.pageOf(ref));
-    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
-      kin.remove(ref, address, keys, layout.weight(address, keys.hash));
+    for (PartialIndex partial = firstPartial; partial != null; partial = partial.nextPartial) {
+      partial.remove(ref, address, keys, layout.weight(address, keys.hash));
     }
     retire(address, keys.hash, row);
     index.remove(keys.hash, ref);
@@ -233,8 +233,8 @@ final class Table {
     long newAddress = store.address(newRef);
     Memory.copy(address, newAddress, size);
     index.replace(keys.hash, ref, newRef);
-    for (Kin kin : kins) {
-      kin.relink(ref, address, newRef, newAddress, keys);
+    for (PartialIndex partial : partials) {
+      partial.relink(ref, address, newRef, newAddress, keys);
     }
     shelves.end(ref, address, size);
   }
@@ -252,8 +252,8 @@ final class Table {
   /** Lets the indexes return memory. */
   void tidy() {
     index.tidy();
-    for (Kin kin : kins) {
-      kin.index.tidy();
+    for (PartialIndex partial : partials) {
+      partial.index.tidy();
     }
   }
 
@@ -261,8 +261,8 @@ final class Table {
   void clear() {
     shelves.clear();
     index.clear();
-    for (Kin kin : kins) {
-      kin.clear();
+    for (PartialIndex partial : partials) {
+      partial.clear();
     }
   }
 

@@ -50,10 +50,10 @@ final class Tidier {
   private void removeEndedGroups(int rows) {
     for (int left = rows; left > 0 && !store.endedGroups.isEmpty(); left--) {
       Group group = store.endedGroups.getLast();
-      if (group.family.kin.table.run.unfinished != null) {
+      if (group.family.partial.table.run.unfinished != null) {
         return;
       } else if (group.size > 0) {
-        group.family.kin.table.evacuate(group.head, keys, row);
+        group.family.partial.table.evacuate(group.head, keys, row);
       } else {
         store.endedGroups.removeLast();
       }

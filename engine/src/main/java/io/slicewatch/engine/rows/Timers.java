@@ -48,7 +48,7 @@ final class Timers {
         return;
       }
     }
-    if (page.sorted && table.kins.length == 0 && expiry.endRows(page, untilNs, stepper)) {
+    if (page.sorted && table.partials.length == 0 && expiry.endRows(page, untilNs, stepper)) {
       spiller.relieve();
       return;
     }

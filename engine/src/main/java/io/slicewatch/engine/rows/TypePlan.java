@@ -1,6 +1,6 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -64,12 +64,12 @@ final class TypePlan {
       this.isInPlace =
           keyCells.length > 0
               && IntStream.range(0, keyCells.length)
-                  .allMatch(i -> keyCells[i] == keyCells[0] + i * EventType.FIELD_CELLS);
+                  .allMatch(i -> keyCells[i] == keyCells[0] + i * RoutedType.FIELD_CELLS);
       this.next = next;
     }
   }
 
-  final EventType type;
+  final RoutedType type;
 
   /** Gates with the same leading key are together, so that one test of it turns all away. */
   final @Nullable Gate first;
@@ -79,7 +79,7 @@ final class TypePlan {
 
   @Nullable Joined joined;
 
-  TypePlan(EventType type) {
+  TypePlan(RoutedType type) {
     this.type = type;
     this.cells = DecodedEvents.FIELDS + type.usedCells();
     for (Route route : type.stepRoutes()) {

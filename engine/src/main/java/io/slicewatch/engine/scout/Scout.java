@@ -7,7 +7,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
  * nothing still to come can change. The engine reaches each of them later, with the same ID.
  *
  * <p>The scout has no instances of its own. It reads the inbox ahead of the engine and threads the
- * events by binding. When a step could fail, it {@linkplain Replay replays} that one binding from
+ * events by binding. When a step could fail, it {@linkplain BindingReplay replays} that one binding from
  * the engine's row, and only if that does fail does it reason about what the overdue sources could
  * still send. A step that they could change is asked about again when they return. A copy of the
  * rows would go stale as soon as a source returned and the engine moved. A list of events does not:
@@ -40,9 +40,9 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   private final VerdictSink sink;
   private final long patienceNs;
   private final LongPredicate room;
-  private final List<Expedition> expeditions = new ArrayList<>();
+  private final List<ScoutGroup> scoutGroups = new ArrayList<>();
 
-  /** A stall that began before this time gets no new expedition. */
+  /** A stall that began before this time gets no new group. */
   private long gaveUpNs = Long.MIN_VALUE;
 
   private long bytes;
@@ -73,22 +73,22 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
    * @param overdue the event types with an earlier frontier than that
    */
   public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue) {
-    for (Expedition expedition : List.copyOf(expeditions)) {
-      if (expedition.leave(rule -> engine.cutNs(rule) >= commonNs - patienceNs / 2)) {
-        end(expedition);
-      } else if (expedition.isWornOut()) {
-        end(expedition);
-        expeditions.add(new Expedition(engine, expedition.rules(), sink));
+    for (ScoutGroup scoutGroup : List.copyOf(scoutGroups)) {
+      if (scoutGroup.leave(rule -> engine.cutNs(rule) >= commonNs - patienceNs / 2)) {
+        end(scoutGroup);
+      } else if (scoutGroup.isWornOut()) {
+        end(scoutGroup);
+        scoutGroups.add(new ScoutGroup(engine, scoutGroup.rules(), sink));
       }
     }
     setOut(commonNs, overdue);
-    while (!fits() && !expeditions.isEmpty()) {
+    while (!fits() && !scoutGroups.isEmpty()) {
       gaveUpNs = commonNs;
-      end(expeditions.getFirst());
+      end(scoutGroups.getFirst());
     }
     boolean more = false;
-    for (Expedition expedition : expeditions) {
-      more |= expedition.readAhead(inbox, commonNs, overdue);
+    for (ScoutGroup scoutGroup : scoutGroups) {
+      more |= scoutGroup.readAhead(inbox, commonNs, overdue);
     }
     return more;
   }
@@ -96,8 +96,8 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   private void setOut(long commonNs, Map<String, Long> overdue) {
     BitSet rules = new BitSet();
     overdue.forEach((name, frontierNs) -> {
-      for (EventType type :
-          commonNs - frontierNs > patienceNs ? program.typesNamed(name) : List.<EventType>of()) {
+      for (RoutedType type :
+          commonNs - frontierNs > patienceNs ? program.typesNamed(name) : List.<RoutedType>of()) {
         for (Route route : type.routes()) {
           int rule = route.rule().index();
           if (frontierNs >= gaveUpNs
@@ -110,15 +110,15 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
         }
       }
     });
-    expeditions.forEach(expedition -> rules.andNot(expedition.rules()));
+    scoutGroups.forEach(scoutGroup -> rules.andNot(scoutGroup.rules()));
     if (!rules.isEmpty()) {
-      expeditions.add(new Expedition(engine, rules, sink));
+      scoutGroups.add(new ScoutGroup(engine, rules, sink));
     }
   }
 
-  private void end(Expedition expedition) {
-    expeditions.remove(expedition);
-    expedition.close();
+  private void end(ScoutGroup scoutGroup) {
+    scoutGroups.remove(scoutGroup);
+    scoutGroup.close();
   }
 
   private boolean fits() {
@@ -129,12 +129,12 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
 
   /** Whether some rule is being scouted for. */
   public boolean isOut() {
-    return !expeditions.isEmpty();
+    return !scoutGroups.isEmpty();
   }
 
   /** Whether this rule is being scouted for. */
   public boolean isOutFor(int rule) {
-    return expeditions.stream().anyMatch(expedition -> expedition.rules().get(rule));
+    return scoutGroups.stream().anyMatch(scoutGroup -> scoutGroup.rules().get(rule));
   }
 
   /** Stops until a stall that begins after a time, up to which another engine has reported all. */
@@ -146,30 +146,30 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   @Override
   public long passedNs() {
     long passedNs = Long.MIN_VALUE;
-    for (Expedition expedition : expeditions) {
-      passedNs = Math.max(passedNs, expedition.cutNs());
+    for (ScoutGroup scoutGroup : scoutGroups) {
+      passedNs = Math.max(passedNs, scoutGroup.cutNs());
     }
     return passedNs;
   }
 
   @Override
   public void take(EventBlock events) {
-    expeditions.forEach(expedition -> expedition.takeLatecomers(events));
+    scoutGroups.forEach(scoutGroup -> scoutGroup.takeLatecomers(events));
   }
 
   @Override
   public void take(GapNotice notice) {
-    expeditions.forEach(expedition -> expedition.apply(notice, expedition.rules()));
+    scoutGroups.forEach(scoutGroup -> scoutGroup.apply(notice, scoutGroup.rules()));
   }
 
   /** Returns about how much memory is held. */
   public long bytes() {
-    return expeditions.stream().mapToLong(Expedition::bytes).sum();
+    return scoutGroups.stream().mapToLong(ScoutGroup::bytes).sum();
   }
 
   @Override
   public void close() {
-    List.copyOf(expeditions).forEach(this::end);
+    List.copyOf(scoutGroups).forEach(this::end);
     fits();
   }
 }

@@ -82,7 +82,7 @@ final class FamilyTerms {
   }
 
   final RuleFamily family;
-  final Rivalries rivalries;
+  final RacingMembers racingMembers;
 
   /** The members that parents' events reach. */
   final long children;
@@ -144,7 +144,7 @@ final class FamilyTerms {
     this.rings = rings;
     this.parentMasks = family.parentMasks();
     this.children = family.wide == 0 ? -1 : family.wide;
-    this.rivalries = new Rivalries(family, member -> member(member).races, engine.sources());
+    this.racingMembers = new RacingMembers(family, member -> member(member).races, engine.sources());
     this.members = new Member[family.size()];
   }
 

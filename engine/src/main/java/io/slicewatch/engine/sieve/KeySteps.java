@@ -97,7 +97,7 @@ final class KeySteps {
     boolean isWide = pass.entrances[matches.entrances[widest]].isWide();
     long members =
         terms.membersOf(slots) & (isWide ? -1 : ~terms.family.wide | terms.family.steppedByOwnKey);
-    boolean mayRace = times.errorNs() > 0 && terms.rivalries.mayMatter(slots, members);
+    boolean mayRace = times.errorNs() > 0 && terms.racingMembers.mayMatter(slots, members);
     long eventful = terms.underBusyParent(members, matches, widest);
     find(head, terms);
     if (place == RingStore.NONE
@@ -127,7 +127,7 @@ final class KeySteps {
     }
     window.sort(count);
     eventful |=
-        mayRace ? terms.rivalries.search(window, count, slots, members & ~eventful, times) : 0;
+        mayRace ? terms.racingMembers.search(window, count, slots, members & ~eventful, times) : 0;
     conclude(head, terms, count, members, eventful);
   }
 

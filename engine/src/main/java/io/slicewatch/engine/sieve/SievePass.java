@@ -13,7 +13,7 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
-import io.slicewatch.engine.rings.Stays;
+import io.slicewatch.engine.rings.ExpiryFilter;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -252,7 +252,7 @@ final class SievePass {
       return rings.handOverDue(rule, cutNs, settledNs, states, sieve.rowsPerPass);
     }
     int mask = family.rule(member).fullMask();
-    Stays<RingInstance> isUnheard =
+    ExpiryFilter<RingInstance> isUnheard =
         (due, deadlineNs) -> {
           Instance.Story story = due.storyIfOnlyOpened();
           return story != null

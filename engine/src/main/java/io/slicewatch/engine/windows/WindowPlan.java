@@ -1,7 +1,7 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -143,11 +143,11 @@ public final class WindowPlan {
   private boolean isOnlyCounted(Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
-    List<Expr> counted = Handover.conditions(feed == null ? null : feed.condition());
+    List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
     for (Transition line :
         rule.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
-      List<Expr> tests = new ArrayList<>(Handover.conditions(line.guard()));
+      List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;
       }

@@ -12,7 +12,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -110,7 +110,7 @@ class ForgottenStateTest {
   }
 
   private void shut(Engine engine, String key, int second) {
-    EventType type = program.typesNamed("shut").getFirst();
+    RoutedType type = program.typesNamed("shut").getFirst();
     byte[] fields =
         TraceEvent.of("shut", "shop", at(second), Map.of("case", key)).encode(type.schema(), false);
     EventBlock block = new EventBlock(1);

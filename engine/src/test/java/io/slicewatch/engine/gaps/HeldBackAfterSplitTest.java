@@ -12,7 +12,7 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -70,7 +70,7 @@ class HeldBackAfterSplitTest {
   }
 
   private void apply(Engine engine, String name, int second) {
-    EventType type = program.typesNamed(name).getFirst();
+    RoutedType type = program.typesNamed(name).getFirst();
     byte[] fields =
         TraceEvent.of(name, "shop", at(second), Map.of("account", "hot"))
             .encode(type.schema(), false);

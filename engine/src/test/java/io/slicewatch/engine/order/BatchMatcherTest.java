@@ -14,7 +14,7 @@ import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Tags;
@@ -86,7 +86,7 @@ class BatchMatcherTest {
     SplittableRandom random = given.random;
     long sequence = 0;
     for (TraceEvent event : given.trace) {
-      EventType type = program.latestType(event.type());
+      RoutedType type = program.latestType(event.type());
       int flags = random.nextInt(6) == 0 ? random.nextInt(4) : 0;
       byte[] fields = event.encode(type.schema(), flags != 0);
       byte[] bytes = Arrays.copyOf(fields, fields.length + EventBlock.TRACE_ID_BYTES);

@@ -7,7 +7,7 @@ import io.slicewatch.engine.Interest;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.List;
@@ -77,7 +77,7 @@ class FamiliesTest {
 
   private byte[] fields(String name, long amount) {
     Map<String, Object> fields = Map.of("account", "a", "id", "i", "amount", amount);
-    EventType type = families.program().latestType(name);
+    RoutedType type = families.program().latestType(name);
     return TraceEvent.of(name, "app", 5, fields).encode(type.schema(), false);
   }
 
@@ -263,7 +263,7 @@ class FamiliesTest {
             }
             """);
 
-    assertThat(Obstacles.ofSteps(family, 0))
+    assertThat(SieveObstacles.ofSteps(family, 0))
         .containsExactly(
             "close, since it names no id",
             "shut in a, since it reads the time, which is only known within a bound",

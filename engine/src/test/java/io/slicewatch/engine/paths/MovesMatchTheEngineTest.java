@@ -14,7 +14,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ class MovesMatchTheEngineTest {
     for (int rules = 0, tries = 0; rules < 6 && tries < 30; tries++) {
       String rule = given.writer.rule("r" + rules);
       RuleSet alone = RuleSet.compile(given.writer.declarations() + rule);
-      if (rules == 0 || Obstacles.ofRule(alone.rules().getFirst()) == null) {
+      if (rules == 0 || SieveObstacles.ofRule(alone.rules().getFirst()) == null) {
         text.append(rule);
         rules++;
       }
@@ -92,7 +92,7 @@ class MovesMatchTheEngineTest {
         edit();
       }
       engine.advance(allRules(), event.timeNs() - 1);
-      for (EventType type : families.program().typesNamed(event.type())) {
+      for (RoutedType type : families.program().typesNamed(event.type())) {
         block.clear();
         int source = sources.intern(event.source(), 0);
         byte[] fields = event.encode(type.schema(), false);

@@ -19,7 +19,7 @@ import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.sieve.Sieve;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -327,7 +327,7 @@ final class RacingShards {
       router.setTagGiver(stamped.after().giver());
       long ownNs = refusedNs.getOrDefault(stamped, 0L);
       int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? dropFlags : EventBlock.LATE;
-      for (EventType type : program.typesNamed(stamped.event().type())) {
+      for (RoutedType type : program.typesNamed(stamped.event().type())) {
         byte[] fields = stamped.event().encode(type.schema(), flags != 0);
         int source = sources.indexOf(stamped.event().source());
         router.route(

@@ -13,7 +13,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -78,7 +78,7 @@ class SiblingsTest {
   }
 
   private static int openBothAndTakeBack(Engine engine) {
-    EventType hold = engine.program().latestType("hold");
+    RoutedType hold = engine.program().latestType("hold");
     EventBlock block = new EventBlock(2);
     for (String account : ACCOUNTS) {
       TraceEvent event = TraceEvent.of("hold", "app", 5, Map.of("account", account, "hold", "h"));

@@ -15,7 +15,7 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -94,7 +94,7 @@ final class Rig implements AutoCloseable {
   }
 
   void emit(TraceEvent event, long number) {
-    for (EventType type : engine.program().typesNamed(event.type())) {
+    for (RoutedType type : engine.program().typesNamed(event.type())) {
       byte[] fields = event.encode(type.schema(), false);
       block.add(type.index(), event.timeNs(), sources.intern(event.source(), 0), number, fields, 0);
       if (block.isFull()) {

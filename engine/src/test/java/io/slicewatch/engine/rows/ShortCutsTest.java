@@ -73,10 +73,10 @@ class ShortCutsTest {
 
   @Test
   void aCauseHoldsTheLastSourceTriggerAndState() {
-    long cause = Cause.of(Sources.MAX_SOURCES - 1, 1023, 1022);
+    long cause = ChangeCause.of(Sources.MAX_SOURCES - 1, 1023, 1022);
 
-    assertThat(cause & ~Cause.MASK).isZero();
-    assertThat(List.of(Cause.source(cause), Cause.trigger(cause), Cause.state(cause)))
+    assertThat(cause & ~ChangeCause.MASK).isZero();
+    assertThat(List.of(ChangeCause.source(cause), ChangeCause.trigger(cause), ChangeCause.state(cause)))
         .containsExactly(Sources.MAX_SOURCES - 1, 1023, 1022);
   }
 }

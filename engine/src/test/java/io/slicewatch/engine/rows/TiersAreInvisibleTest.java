@@ -5,7 +5,7 @@ import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
@@ -220,8 +220,8 @@ class TiersAreInvisibleTest {
 
   private static List<Object> views(Rig rig, Instance one, Binding part) {
     int rule = one.rule().index();
-    Glimpse glimpse = new Glimpse();
-    rig.engine.glimpse(rule, one.binding(), glimpse);
+    StepState stepState = new StepState();
+    rig.engine.stepState(rule, one.binding(), stepState);
     List<Binding> under = new ArrayList<>();
     rig.engine.forEachContaining(rule, part, each -> under.add(each.binding()));
     List<Binding> due = new ArrayList<>();
@@ -229,9 +229,9 @@ class TiersAreInvisibleTest {
     rig.engine.forEachDue(
         rule, untilNs - 9 * TICK_NS, untilNs, _ -> true, each -> due.add(each.binding()));
     long[] numbers = new long[one.numbers().length];
-    Arrays.setAll(numbers, i -> one.rule().variables().isText(i) ? 0 : glimpse.frame.number(i));
+    Arrays.setAll(numbers, i -> one.rule().variables().isText(i) ? 0 : stepState.frame.number(i));
     return List.of(
-        List.of(glimpse.state, glimpse.deadlineNs, Arrays.toString(numbers)),
+        List.of(stepState.state, stepState.deadlineNs, Arrays.toString(numbers)),
         Objects.requireNonNull(rig.engine.find(rule, one.binding())).evidence(),
         under.stream().sorted().toList(),
         due.stream().sorted().toList());

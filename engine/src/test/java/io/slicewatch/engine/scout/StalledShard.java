@@ -14,7 +14,7 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -66,7 +66,7 @@ final class StalledShard implements AutoCloseable {
     }
   }
 
-  private void route(Input.Event input, EventType type) {
+  private void route(Input.Event input, RoutedType type) {
     String source = input.event().source();
     if (!sources.contains(source)) {
       names.put(sources.size(), source, 0);

@@ -1,10 +1,10 @@
 package io.slicewatch.faultcheck.check;
 
 import static io.slicewatch.faultcheck.history.History.only;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.List;
 
 /**
@@ -18,7 +18,7 @@ final class FirstPost {
   FirstPost(String type, String rule, List<Entry> history) {
     this.rule = rule;
     Entry.Began began = only(Entry.Began.class, history).getFirst();
-    List<Span> faults =
+    List<TimeSpan> faults =
         only(Entry.Fault.class, history).stream()
             .map(fault -> began.inClusterTime(fault.fromMs(), fault.untilMs()))
             .toList();
@@ -32,7 +32,7 @@ final class FirstPost {
   }
 
   /** Whether this doubt blames lateness, for a key of this post or for the rule at its time. */
-  boolean explains(Verdict doubt) {
+  boolean explains(ReceivedVerdict doubt) {
     return doubt.rule().equals(rule)
         && doubt.blames("late")
         && events.stream()

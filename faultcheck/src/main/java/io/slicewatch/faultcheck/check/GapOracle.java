@@ -2,42 +2,42 @@ package io.slicewatch.faultcheck.check;
 
 import static io.slicewatch.faultcheck.check.Truth.after;
 import static io.slicewatch.faultcheck.history.History.only;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
-import io.slicewatch.faultcheck.check.Oracle.Slice;
+import io.slicewatch.faultcheck.check.VerdictOracle.Slice;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Entry.Sent;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Adds to an {@link Oracle} what is due from the rules whose gaps have unknown keys: the past of an
+ * Adds to an {@link VerdictOracle} what is due from the rules whose gaps have unknown keys: the past of an
  * edit, delayed posts, lost sources and long overflows.
  */
 final class GapOracle {
   /** A stretch that must be reported for a whole rule. */
-  record Stretch(String rule, Span time) {}
+  record Stretch(String rule, TimeSpan time) {}
 
   /** Slices that fail on the accepted events. Each needs a verdict, of either kind. */
   final List<Slice> failing = new ArrayList<>();
 
   /** When the slices that an overflow may have touched were live. */
-  final Map<Slice, Span> livesInOverflows = new HashMap<>();
+  final Map<Slice, TimeSpan> livesInOverflows = new HashMap<>();
 
   final List<Stretch> stretches = new ArrayList<>();
 
-  private final Oracle oracle;
-  private final Map<String, Span> arrivals = new HashMap<>();
+  private final VerdictOracle oracle;
+  private final Map<String, TimeSpan> arrivals = new HashMap<>();
   private final List<Entry.Vanished> vanished;
-  private final List<Span> overflows;
-  private final Span revised;
-  private final List<Span> cutOffs;
-  private final List<Span> suspensions;
+  private final List<TimeSpan> overflows;
+  private final TimeSpan revised;
+  private final List<TimeSpan> cutOffs;
+  private final List<TimeSpan> suspensions;
 
-  GapOracle(List<Entry> history, Oracle oracle) {
+  GapOracle(List<Entry> history, VerdictOracle oracle) {
     this.oracle = oracle;
     only(Entry.Arrived.class, history).forEach(a -> arrivals.put(a.type() + a.key(), a.time()));
     Entry.Began began = only(Entry.Began.class, history).getFirst();
@@ -55,14 +55,14 @@ final class GapOracle {
     overflows =
         only(Entry.Overflowed.class, history).stream()
             .map(Entry.Overflowed::stretch)
-            .map(s -> new Span(s.earliestNs() / SECOND * SECOND, s.latestNs()))
+            .map(s -> new TimeSpan(s.earliestNs() / SECOND * SECOND, s.latestNs()))
             .toList();
     overflows.forEach(stretch -> stretches.add(new Stretch("delivered", stretch)));
     revised =
         only(Entry.RuleRevised.class, history).stream()
-            .map(edit -> Span.at(edit.effectiveNs()))
+            .map(edit -> TimeSpan.at(edit.effectiveNs()))
             .findFirst()
-            .orElse(Span.NEVER);
+            .orElse(TimeSpan.NEVER);
     for (Sent event : only(Sent.class, history)) {
       switch (event.type()) {
         case "pass" -> pass(event);
@@ -75,9 +75,9 @@ final class GapOracle {
   }
 
   /** Whether this report of a gap for a whole rule has a cause in the history. */
-  boolean explains(Verdict report) {
+  boolean explains(ReceivedVerdict report) {
     return switch (report.rule()) {
-      case "badged" -> !revised.equals(Span.NEVER) && report.blames("past");
+      case "badged" -> !revised.equals(TimeSpan.NEVER) && report.blames("past");
       // Only the cluster knows when it was in trouble.
       case "quoted", "shipped" ->
           report.blames("delayed")
@@ -91,7 +91,7 @@ final class GapOracle {
 
   private void pass(Sent pass) {
     Slice slice = new Slice("badged", pass.key());
-    Span badge = oracle.timeOf("badge", pass);
+    TimeSpan badge = oracle.timeOf("badge", pass);
     Truth broken = after(badge, pass.time()).or(after(pass.time(), badge.plus(3 * SECOND)));
     Truth edited = after(pass.time(), revised);
     boolean mayRace = oracle.bounds.later(pass.time(), badge, 3 * SECOND) == Truth.MAYBE;
@@ -116,7 +116,7 @@ final class GapOracle {
     oracle.due(unquoted.and(Truth.MAYBE), quoted, "not quoted", order.time());
     doubt(quoted, after(arrival("quote", order), order.time()));
     Slice shipped = new Slice("shipped", order.key());
-    Span deadline = order.time().plus(3 * SECOND);
+    TimeSpan deadline = order.time().plus(3 * SECOND);
     Truth unshipped = after(happened("ship", order), deadline);
     oracle.due(unshipped.and(Truth.MAYBE), shipped, "not shipped", deadline);
     doubt(shipped, after(arrival("ship", order), deadline));
@@ -124,13 +124,13 @@ final class GapOracle {
 
   private void lend(Sent loan) {
     Slice slice = new Slice("repaid", loan.key());
-    Span deadline = loan.time().plus(SECOND);
+    TimeSpan deadline = loan.time().plus(SECOND);
     Truth broken = after(oracle.timeOf("repay", loan), deadline);
     for (Entry.Vanished source : vanished) {
       Truth savable =
-          after(deadline, Span.at(source.stretch().earliestNs()))
-              .and(after(loan.time(), Span.at(source.stretch().latestNs())).not());
-      Span life = new Span(loan.time().earliestNs(), deadline.latestNs());
+          after(deadline, TimeSpan.at(source.stretch().earliestNs()))
+              .and(after(loan.time(), TimeSpan.at(source.stretch().latestNs())).not());
+      TimeSpan life = new TimeSpan(loan.time().earliestNs(), deadline.latestNs());
       if (savable == Truth.NO && oracle.bounds.around(life).overlaps(source.stretch())) {
         savable = Truth.MAYBE;
       }
@@ -144,9 +144,9 @@ final class GapOracle {
 
   private void dispatch(Sent parcel) {
     Slice slice = new Slice("delivered", parcel.key());
-    Span deadline = parcel.time().plus(SECOND);
+    TimeSpan deadline = parcel.time().plus(SECOND);
     Truth broken = after(oracle.timeOf("deliver", parcel), deadline);
-    Span life = oracle.bounds.around(new Span(parcel.time().earliestNs(), deadline.latestNs()));
+    TimeSpan life = oracle.bounds.around(new TimeSpan(parcel.time().earliestNs(), deadline.latestNs()));
     if (overflows.stream().anyMatch(life::overlaps)) {
       livesInOverflows.put(slice, life);
       doubt(slice, oracle.wasLost("deliver", parcel) ? Truth.YES : broken);
@@ -157,15 +157,15 @@ final class GapOracle {
   }
 
   /** A post that could reach no node happens when it does reach one. */
-  private Span happened(String type, Sent story) {
-    Span own = oracle.timeOf(type, story);
-    Span way =
-        new Span(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
+  private TimeSpan happened(String type, Sent story) {
+    TimeSpan own = oracle.timeOf(type, story);
+    TimeSpan way =
+        new TimeSpan(own.earliestNs(), Math.max(own.latestNs(), arrival(type, story).latestNs()));
     return cutOffs.stream().anyMatch(way::overlaps) ? way : own;
   }
 
-  private Span arrival(String type, Sent story) {
-    return arrivals.getOrDefault(type + story.key(), Span.NEVER);
+  private TimeSpan arrival(String type, Sent story) {
+    return arrivals.getOrDefault(type + story.key(), TimeSpan.NEVER);
   }
 
   /** Notes a slice that a gap may bear on, given whether it fails on the accepted events. */

@@ -2,7 +2,7 @@ package io.slicewatch.faultcheck.check;
 
 import static io.slicewatch.faultcheck.history.Entry.Survivable.PATIENCE_MS;
 import static io.slicewatch.faultcheck.history.History.only;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import java.util.List;
@@ -19,7 +19,7 @@ final class ProgressCheck {
 
   private ProgressCheck() {}
 
-  static void check(List<Entry> history, Findings findings) {
+  static void check(List<Entry> history, PromiseResults findings) {
     checkClock(only(Entry.Clocked.class, history), findings);
     checkStatus(only(Entry.Lagged.class, history), findings);
     for (Entry.Survivable fault : only(Entry.Survivable.class, history)) {
@@ -36,7 +36,7 @@ final class ProgressCheck {
   /**
    * The other checks go by the cluster's stamps, so only this one sees a timer run short or long.
    */
-  private static void checkClock(List<Entry.Clocked> readings, Findings findings) {
+  private static void checkClock(List<Entry.Clocked> readings, PromiseResults findings) {
     for (int last = 1, first = 0; last < readings.size(); last++) {
       Entry.Clocked now = readings.get(last);
       while (first + 1 < last
@@ -55,7 +55,7 @@ final class ProgressCheck {
     return then.offset().widened(driftNs).overlaps(now.offset());
   }
 
-  private static void checkStatus(List<Entry.Lagged> samples, Findings findings) {
+  private static void checkStatus(List<Entry.Lagged> samples, PromiseResults findings) {
     long explainedMs = 0;
     for (Entry.Lagged sample : samples) {
       explainedMs = sample.explained() ? sample.lagMs() : Math.min(explainedMs, sample.lagMs());

@@ -20,14 +20,14 @@ final class RequestCheck {
   private record Right(Promise promise, String answer) {}
 
   private final List<Entry> history;
-  private final Findings findings;
+  private final PromiseResults findings;
 
-  RequestCheck(List<Entry> history, Findings findings) {
+  RequestCheck(List<Entry> history, PromiseResults findings) {
     this.history = history;
     this.findings = findings;
   }
 
-  void check(Collection<Verdict> all) {
+  void check(Collection<ReceivedVerdict> all) {
     for (Entry.Asked asked : only(Entry.Asked.class, history)) {
       Right right = rightAnswer(asked.question());
       findings.require(right.promise, asked.answer().equals(right.answer), asked::toString);
@@ -50,7 +50,7 @@ final class RequestCheck {
     };
   }
 
-  private List<Verdict> of(String rule, Collection<Verdict> all) {
+  private List<ReceivedVerdict> of(String rule, Collection<ReceivedVerdict> all) {
     String run = only(Entry.Began.class, history).getFirst().run();
     return all.stream()
         .filter(v -> v.rule().equals(rule) && (v.key().isEmpty() || v.key().startsWith(run)))
@@ -62,16 +62,16 @@ final class RequestCheck {
   }
 
   /** What was taken is a violation, what was refused is none, and refusals are reported as gaps. */
-  private void checkAlarms(List<Verdict> verdicts) {
+  private void checkAlarms(List<ReceivedVerdict> verdicts) {
     Set<String> raised =
-        verdicts.stream().filter(Verdict::violation).map(Verdict::key).collect(Collectors.toSet());
+        verdicts.stream().filter(ReceivedVerdict::violation).map(ReceivedVerdict::key).collect(Collectors.toSet());
     for (Sent alarm : sent("alarm")) {
       findings.require(
           Promise.BAD_POSTS_ARE_REFUSED,
           alarm.n() < 0 || raised.contains(alarm.key()) == (alarm.n() == 1),
           () -> (alarm.n() == 1 ? "no violation for " : "a violation for ") + alarm);
     }
-    Set<String> judged = verdicts.stream().map(Verdict::key).collect(Collectors.toSet());
+    Set<String> judged = verdicts.stream().map(ReceivedVerdict::key).collect(Collectors.toSet());
     for (Sent alarm : sent("alarm")) {
       if (alarm.n() == 0 && alarm.key().contains("wild")) {
         findings.require(
@@ -83,18 +83,18 @@ final class RequestCheck {
   }
 
   /** Each knock fails once, in the wording of its time, and no wording comes back. */
-  private void checkWordings(List<Verdict> verdicts) {
+  private void checkWordings(List<ReceivedVerdict> verdicts) {
     List<Entry.Reworded> edits = only(Entry.Reworded.class, history);
-    Map<String, List<Verdict>> byDoor =
-        verdicts.stream().collect(Collectors.groupingBy(Verdict::key));
+    Map<String, List<ReceivedVerdict>> byDoor =
+        verdicts.stream().collect(Collectors.groupingBy(ReceivedVerdict::key));
     for (Sent knock : sent("knock")) {
-      List<Verdict> found = byDoor.getOrDefault(knock.key(), List.of());
+      List<ReceivedVerdict> found = byDoor.getOrDefault(knock.key(), List.of());
       findings.require(
           Promise.NO_LOST_ALERT, found.size() == 1, () -> found + " is all there is for " + knock);
     }
     int latest = 0;
-    for (Verdict verdict :
-        verdicts.stream().sorted(Comparator.comparingLong(Verdict::timeNs)).toList()) {
+    for (ReceivedVerdict verdict :
+        verdicts.stream().sorted(Comparator.comparingLong(ReceivedVerdict::timeNs)).toList()) {
       findings.require(Promise.NO_NEEDLESS_DOUBT, verdict.violation(), verdict::toString);
       if (verdict.violation()) {
         long timeNs = verdict.timeNs();

@@ -1,7 +1,7 @@
 package io.slicewatch.faultcheck.check;
 
 import static io.slicewatch.faultcheck.history.History.only;
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import java.util.ArrayList;
@@ -89,9 +89,9 @@ public final class Timings {
   private static List<Wait> alerts(List<Entry> history) {
     List<Wait> waits = new ArrayList<>();
     Set<String> ids = new HashSet<>();
-    List<Verdict> lines = Verdict.byLine(history);
+    List<ReceivedVerdict> lines = ReceivedVerdict.byLine(history);
     for (Entry.Seen seen : only(Entry.Seen.class, history)) {
-      Verdict verdict = lines.get(seen.line());
+      ReceivedVerdict verdict = lines.get(seen.line());
       if (verdict.violation() && !SLOW_RULES.contains(verdict.rule()) && ids.add(verdict.id())) {
         long lateMs = (seen.timeNs() - verdict.timeNs()) / MILLISECOND;
         waits.add(new Wait(seen.atMs(), lateMs));

@@ -1,6 +1,6 @@
 package io.slicewatch.faultcheck.check;
 
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 
 /** An answer from times that a client knows only within bounds. */
 enum Truth {
@@ -8,7 +8,7 @@ enum Truth {
   MAYBE,
   YES;
 
-  static Truth after(Span one, Span other) {
+  static Truth after(TimeSpan one, TimeSpan other) {
     if (one.earliestNs() > other.latestNs()) {
       return YES;
     }

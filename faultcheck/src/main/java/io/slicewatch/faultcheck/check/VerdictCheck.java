@@ -1,11 +1,11 @@
 package io.slicewatch.faultcheck.check;
 
 import static io.slicewatch.faultcheck.history.History.only;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
-import io.slicewatch.faultcheck.check.Oracle.Slice;
+import io.slicewatch.faultcheck.check.VerdictOracle.Slice;
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Compares the verdicts that readers got with those that the {@link Oracle} expects. */
+/** Compares the verdicts that readers got with those that the {@link VerdictOracle} expects. */
 final class VerdictCheck {
   private static final int MOST_KEYED_DROPS = 1000;
   private static final int LEAST_SAMPLED_LOSS = 1_000_000;
@@ -27,27 +27,27 @@ final class VerdictCheck {
   private record Gap(String rule, long second) {}
 
   private final List<Entry> history;
-  private final Findings findings;
-  private final Oracle oracle;
+  private final PromiseResults findings;
+  private final VerdictOracle oracle;
   private final GapOracle gapOracle;
   private final List<FirstPost> firstPosts;
 
   /** Slices that fail, but that a reported mass loss could have saved. */
   private final Set<Slice> inMassLoss = new HashSet<>();
 
-  VerdictCheck(List<Entry> history, Findings findings) {
+  VerdictCheck(List<Entry> history, PromiseResults findings) {
     this.history = history;
     this.findings = findings;
-    this.oracle = new Oracle(history);
+    this.oracle = new VerdictOracle(history);
     this.gapOracle = new GapOracle(history, oracle);
     this.firstPosts =
         List.of(
             new FirstPost("quote", "quoted", history), new FirstPost("ship", "shipped", history));
   }
 
-  void check(Collection<Verdict> all) {
+  void check(Collection<ReceivedVerdict> all) {
     Entry.Began began = only(Entry.Began.class, history).getFirst();
-    List<Verdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
+    List<ReceivedVerdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
     checkMassLosses(ours);
     checkFailures(ours.stream().filter(v -> v.violation() || v.isRace()).toList());
     checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList());
@@ -57,7 +57,7 @@ final class VerdictCheck {
           Promise.RULES_CHANGE_AT_ONE_TIME,
           edit.badFileStatus() == 400,
           () -> "a bad file got " + edit.badFileStatus());
-      for (Verdict verdict : ours) {
+      for (ReceivedVerdict verdict : ours) {
         if (verdict.rule().equals("edited") && verdict.timeNs() >= edit.effectiveNs()) {
           findings.require(
               Promise.RULES_CHANGE_AT_ONE_TIME,
@@ -69,8 +69,8 @@ final class VerdictCheck {
   }
 
   /** Each slice that fails has a verdict, unless a mass loss stands for it. */
-  private void checkSuspects(List<Verdict> verdicts) {
-    Set<Slice> judged = verdicts.stream().map(Verdict::slice).collect(Collectors.toSet());
+  private void checkSuspects(List<ReceivedVerdict> verdicts) {
+    Set<Slice> judged = verdicts.stream().map(ReceivedVerdict::slice).collect(Collectors.toSet());
     for (Slice slice : gapOracle.failing) {
       findings.require(
           Promise.NO_LOST_ALERT,
@@ -86,18 +86,18 @@ final class VerdictCheck {
    * @param lives when the slices that fail, and that those losses may have touched, were live
    */
   private void checkMassLoss(
-      List<Verdict> verdicts, String rule, long dropped, Map<Slice, Span> lives) {
-    List<Verdict> losses =
+      List<ReceivedVerdict> verdicts, String rule, long dropped, Map<Slice, TimeSpan> lives) {
+    List<ReceivedVerdict> losses =
         verdicts.stream().filter(v -> v.rule().equals(rule) && v.lostEvents() > 0).toList();
     if (losses.isEmpty()) {
       return;
     }
-    long size = losses.stream().mapToLong(Verdict::lostEvents).max().orElseThrow();
+    long size = losses.stream().mapToLong(ReceivedVerdict::lostEvents).max().orElseThrow();
     findings.require(
         Promise.DROPS_ARE_REPORTED,
         size > MOST_KEYED_DROPS && size <= dropped,
         () -> "a mass loss of " + size + " events, of " + dropped + " that were dropped");
-    List<Span> stretches = losses.stream().map(Verdict::stretch).toList();
+    List<TimeSpan> stretches = losses.stream().map(ReceivedVerdict::stretch).toList();
     Set<Slice> touched =
         lives.entrySet().stream()
             .filter(life -> stretches.stream().anyMatch(life.getValue()::overlaps))
@@ -105,7 +105,7 @@ final class VerdictCheck {
             .collect(Collectors.toSet());
     inMassLoss.addAll(touched);
     long listed =
-        verdicts.stream().map(Verdict::slice).filter(touched::contains).distinct().count();
+        verdicts.stream().map(ReceivedVerdict::slice).filter(touched::contains).distinct().count();
     double sample = (double) touched.size() * SAMPLE_SIZE / dropped;
     findings.require(
         Promise.NO_LOST_ALERT,
@@ -116,9 +116,9 @@ final class VerdictCheck {
   /**
    * A full buffer can make a mass loss, and so can a straggler whose backlog is refused as late.
    */
-  private void checkMassLosses(List<Verdict> verdicts) {
+  private void checkMassLosses(List<ReceivedVerdict> verdicts) {
     long dropped = only(Entry.Sent.class, history).stream().filter(Entry.Sent::lost).count();
-    Map<Slice, Span> undelivered = new HashMap<>(gapOracle.livesInOverflows);
+    Map<Slice, TimeSpan> undelivered = new HashMap<>(gapOracle.livesInOverflows);
     undelivered.keySet().retainAll(new HashSet<>(gapOracle.failing));
     checkMassLoss(verdicts, "delivered", dropped, undelivered);
     long refused =
@@ -132,29 +132,29 @@ final class VerdictCheck {
     }
   }
 
-  private static boolean isOf(Entry.Began run, Verdict verdict) {
-    return Oracle.RULES.contains(verdict.rule())
+  private static boolean isOf(Entry.Began run, ReceivedVerdict verdict) {
+    return VerdictOracle.RULES.contains(verdict.rule())
         && (verdict.key().isEmpty()
             ? verdict.timeNs() > run.timeNs() - SECOND
             : verdict.key().startsWith(run.run()));
   }
 
   /** Each failure is reported once, as a violation or as a race's suspect, and nothing else is. */
-  private void checkFailures(List<Verdict> verdicts) {
-    Map<Failure, List<Verdict>> reported =
+  private void checkFailures(List<ReceivedVerdict> verdicts) {
+    Map<Failure, List<ReceivedVerdict>> reported =
         verdicts.stream().collect(Collectors.groupingBy(v -> new Failure(v.slice(), v.message())));
     Set<Failure> mayBeViolations = new HashSet<>();
     Set<Failure> mayBeSuspects = new HashSet<>();
-    for (Oracle.Due due : oracle.failures) {
+    for (VerdictOracle.Due due : oracle.failures) {
       Failure failure = new Failure(due.slice(), due.message());
-      List<Verdict> found = reported.getOrDefault(failure, List.of());
-      if (due.kind() != Oracle.Kind.SUSPECT) {
+      List<ReceivedVerdict> found = reported.getOrDefault(failure, List.of());
+      if (due.kind() != VerdictOracle.Kind.SUSPECT) {
         mayBeViolations.add(failure);
       }
-      if (due.kind() == Oracle.Kind.VIOLATION) {
+      if (due.kind() == VerdictOracle.Kind.VIOLATION) {
         findings.require(
             Promise.NO_LOST_ALERT,
-            found.stream().anyMatch(Verdict::violation)
+            found.stream().anyMatch(ReceivedVerdict::violation)
                 || !due.certain()
                 || inMassLoss.contains(due.slice()),
             () -> "nobody got " + due);
@@ -166,14 +166,14 @@ final class VerdictCheck {
             () -> "no verdict of either kind for " + due);
       }
       findings.require(Promise.STABLE_IDS, found.size() <= 1, () -> "two IDs for " + found);
-      if (!found.isEmpty() && !due.time().equals(Span.UNKNOWN)) {
+      if (!found.isEmpty() && !due.time().equals(TimeSpan.UNKNOWN)) {
         findings.require(
             Promise.EXACT_TIMES,
             due.time().contains(found.getFirst().timeNs()),
             () -> found.getFirst() + " was due at " + due.time());
       }
     }
-    for (Verdict verdict : verdicts) {
+    for (ReceivedVerdict verdict : verdicts) {
       Failure failure = new Failure(verdict.slice(), verdict.message());
       if (verdict.violation()) {
         findings.require(promiseOf(verdict), mayBeViolations.contains(failure), verdict::toString);
@@ -187,7 +187,7 @@ final class VerdictCheck {
   }
 
   /** The promise that this violation breaks if it is false. Counters are named for their use. */
-  private static Promise promiseOf(Verdict verdict) {
+  private static Promise promiseOf(ReceivedVerdict verdict) {
     return switch (verdict.rule()) {
       case "counts" ->
           verdict.key().contains("relay") ? Promise.CAUSAL_ORDER : Promise.EXACTLY_ONCE_IN_ORDER;
@@ -201,12 +201,12 @@ final class VerdictCheck {
     };
   }
 
-  private void checkDoubts(List<Verdict> doubts) {
+  private void checkDoubts(List<ReceivedVerdict> doubts) {
     Set<Gap> gaps = new HashSet<>();
     oracle.drops.forEach(drop -> gaps.addAll(gapsOf(drop)));
     Set<Gap> reportedGaps = new HashSet<>();
     Set<Slice> reportedSlices = new HashSet<>();
-    for (Verdict doubt : doubts) {
+    for (ReceivedVerdict doubt : doubts) {
       boolean explained;
       if (doubt.key().isEmpty()) {
         Gap gap = new Gap(doubt.rule(), doubt.timeNs() / SECOND);
@@ -224,7 +224,7 @@ final class VerdictCheck {
       findings.require(
           Promise.DROPS_ARE_REPORTED, doubt.hasReason(), () -> "no reason in " + doubt);
     }
-    List<Verdict> reports = doubts.stream().filter(doubt -> doubt.key().isEmpty()).toList();
+    List<ReceivedVerdict> reports = doubts.stream().filter(doubt -> doubt.key().isEmpty()).toList();
     for (GapOracle.Stretch stretch : gapOracle.stretches) {
       findings.require(
           Promise.DROPS_ARE_REPORTED,
@@ -233,7 +233,7 @@ final class VerdictCheck {
                   r -> r.rule().equals(stretch.rule()) && stretch.time().contains(r.timeNs())),
           () -> "no report of " + stretch);
     }
-    for (Oracle.Drop drop : oracle.drops) {
+    for (VerdictOracle.Drop drop : oracle.drops) {
       findings.require(
           Promise.DROPS_ARE_REPORTED,
           reportedSlices.contains(drop.slice()) || !drop.certain(),
@@ -246,7 +246,7 @@ final class VerdictCheck {
   }
 
   /** The gaps that a drop may be part of. */
-  private static List<Gap> gapsOf(Oracle.Drop drop) {
+  private static List<Gap> gapsOf(VerdictOracle.Drop drop) {
     return LongStream.rangeClosed(
             drop.time().earliestNs() / SECOND, drop.time().latestNs() / SECOND)
         .mapToObj(second -> new Gap(drop.slice().rule(), second))

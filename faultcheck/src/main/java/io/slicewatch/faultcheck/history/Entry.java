@@ -16,8 +16,8 @@ public sealed interface Entry {
    */
   record Began(int version, String run, long atMs, long timeNs, boolean shared) implements Entry {
     /** Converts a stretch of the recorder's wall clock. */
-    public Span inClusterTime(long fromMs, long untilMs) {
-      return new Span((fromMs - atMs) * Times.MILLISECOND, (untilMs - atMs) * Times.MILLISECOND)
+    public TimeSpan inClusterTime(long fromMs, long untilMs) {
+      return new TimeSpan((fromMs - atMs) * Timestamps.MILLISECOND, (untilMs - atMs) * Timestamps.MILLISECOND)
           .plus(timeNs);
     }
   }
@@ -39,12 +39,12 @@ public sealed interface Entry {
       String account,
       String key,
       long n,
-      Span time,
+      TimeSpan time,
       boolean lost,
       String source,
       long tag)
       implements Entry {
-    public Sent(String type, String account, String key, long n, Span time, boolean lost) {
+    public Sent(String type, String account, String key, long n, TimeSpan time, boolean lost) {
       this(type, account, key, n, time, lost, "", 0);
     }
   }
@@ -53,10 +53,10 @@ public sealed interface Entry {
   record ClockError(long timeNs, long errorNs) implements Entry {}
 
   /** The cluster's time, within its bound, at a moment on the recorder's monotonic clock. */
-  record Clocked(Span own, Span cluster) implements Entry {
+  record Clocked(TimeSpan own, TimeSpan cluster) implements Entry {
     /** How far the cluster's time may have been ahead of that clock. */
-    public Span offset() {
-      return new Span(cluster.earliestNs() - own.latestNs(), cluster.latestNs() - own.earliestNs());
+    public TimeSpan offset() {
+      return new TimeSpan(cluster.earliestNs() - own.latestNs(), cluster.latestNs() - own.earliestNs());
     }
   }
 
@@ -64,10 +64,10 @@ public sealed interface Entry {
   record Acknowledged(String source, long sentMs, long atMs) implements Entry {}
 
   /** An event that was posted without a time was stamped within this span. */
-  record Arrived(String type, String key, Span time) implements Entry {}
+  record Arrived(String type, String key, TimeSpan time) implements Entry {}
 
   /** A full buffer dropped events in this stretch, and kept the keys of the first few only. */
-  record Overflowed(Span stretch) implements Entry {}
+  record Overflowed(TimeSpan stretch) implements Entry {}
 
   /**
    * A source was lost for good, and the operator retired it.
@@ -75,7 +75,7 @@ public sealed interface Entry {
    * @param stretch from its last promise until it was no longer listed
    * @param dismissed whether the operator dismissed its gap too
    */
-  record Vanished(Span stretch, boolean dismissed) implements Entry {}
+  record Vanished(TimeSpan stretch, boolean dismissed) implements Entry {}
 
   /** An open source was listed on another lane than before. */
   record Moved(String source, int fromLane, int toLane) implements Entry {}
@@ -110,7 +110,7 @@ public sealed interface Entry {
   record RuleRevised(long effectiveNs) implements Entry {}
 
   /** A rule's message was edited for this time in a row. */
-  record Reworded(int wording, Span effective) implements Entry {}
+  record Reworded(int wording, TimeSpan effective) implements Entry {}
 
   /** A question got this answer. */
   record Asked(Question question, String answer) implements Entry {}

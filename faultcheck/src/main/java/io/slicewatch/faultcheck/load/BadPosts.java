@@ -1,11 +1,11 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Question;
-import io.slicewatch.faultcheck.history.Span;
-import io.slicewatch.faultcheck.history.Times;
+import io.slicewatch.faultcheck.history.TimeSpan;
+import io.slicewatch.faultcheck.history.Timestamps;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -18,7 +18,7 @@ final class BadPosts {
 
   private BadPosts() {}
 
-  static void play(Run run, LongSupplier clusterTimeNs) throws InterruptedException {
+  static void play(RunContext run, LongSupplier clusterTimeNs) throws InterruptedException {
     for (int post = 0; run.playing(); post++) {
       String good = run.name("good" + post);
       String wild = run.name("wild" + post);
@@ -27,8 +27,8 @@ final class BadPosts {
       String bad =
           hasBadLine
               ? alarm("null")
-              : alarm("\"%s\",\"after\":\"%s\"".formatted(wild, Times.format(nowNs + 60 * SECOND)));
-      Api.Answer answer =
+              : alarm("\"%s\",\"after\":\"%s\"".formatted(wild, Timestamps.format(nowNs + 60 * SECOND)));
+      ClusterApi.Answer answer =
           run.api.send(
               run.api.anyNode(),
               "POST",
@@ -41,7 +41,7 @@ final class BadPosts {
                 hasBadLine ? Question.A_BAD_LINE : Question.A_TAG_FROM_THE_FUTURE,
                 answer.status() + " " + answer.json().path(hasBadLine ? "line" : "accepted")));
       }
-      Span time = new Span(nowNs, clusterTimeNs.getAsLong());
+      TimeSpan time = new TimeSpan(nowNs, clusterTimeNs.getAsLong());
       run.sent("alarm", good, hasBadLine ? 0 : isAnswered ? 1 : -1, time);
       if (!hasBadLine) {
         // A post that waited for a minute has a tag that is no longer wild.

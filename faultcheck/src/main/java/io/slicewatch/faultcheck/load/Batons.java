@@ -1,10 +1,10 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
 
 import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.SplittableRandom;
 
 /**
@@ -18,10 +18,10 @@ final class Batons {
 
   private Batons() {}
 
-  static void play(Run run) throws InterruptedException {
+  static void play(RunContext run) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(run.workload.seed());
-    Source giver = run.connect("giver", Types.GIVE);
-    Source taker = run.connect("taker", Types.TAKE);
+    RecordedSource giver = run.connect("giver", Types.GIVE);
+    RecordedSource taker = run.connect("taker", Types.TAKE);
     giver.emitter.connected().join();
     taker.emitter.connected().join();
     for (long baton = 0; run.playing(); baton++) {
@@ -31,11 +31,11 @@ final class Batons {
       if (draw == 0) {
         run.sent("give", key, 1, emit(giver, Types.GIVE, key, tag));
       } else if (draw <= 2) {
-        Span taken = emit(taker, Types.TAKE, key, tag);
+        TimeSpan taken = emit(taker, Types.TAKE, key, tag);
         run.sent("give", key, 2, emit(giver, Types.GIVE, key, CausalTag.NONE));
         run.sent("take", key, 1, taken);
       } else {
-        Span given = emit(giver, Types.GIVE, key, tag);
+        TimeSpan given = emit(giver, Types.GIVE, key, tag);
         run.sent("take", key, 2, emit(taker, Types.TAKE, key, CausalTag.NONE));
         run.sent("give", key, 1, given);
       }
@@ -45,7 +45,7 @@ final class Batons {
     run.close(taker);
   }
 
-  private static Span emit(Source source, EventType type, String key, long tag)
+  private static TimeSpan emit(RecordedSource source, EventType type, String key, long tag)
       throws InterruptedException {
     return source.emit(source.event(type).set("baton", key), tag);
   }

@@ -1,7 +1,7 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
@@ -50,10 +50,10 @@ public final class HandOffs {
   private static final String NO_MORE_KEYS = "";
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private final Api api;
+  private final ClusterApi api;
   private final String run = Long.toString(System.currentTimeMillis(), 36);
 
-  public HandOffs(Api api) {
+  public HandOffs(ClusterApi api) {
     this.api = api;
   }
 
@@ -154,7 +154,7 @@ public final class HandOffs {
 
   private void applyRules() throws IOException, InterruptedException {
     Map<String, Object> request = Map.of("files", Map.of("handoffs.rules", RULES), "fresh", true);
-    Api.Answer answer =
+    ClusterApi.Answer answer =
         api.insist("PUT", "/v1/rules", JsonMapper.shared().writeValueAsString(request));
     if (answer.status() != 200) {
       throw new IOException("the rule was refused: " + answer.body());
@@ -174,7 +174,7 @@ public final class HandOffs {
   private List<JsonNode> verdictsFrom(long firstCursor) throws InterruptedException {
     List<JsonNode> verdicts = new ArrayList<>();
     for (long cursor = firstCursor, end = Long.MAX_VALUE; cursor < end; ) {
-      Api.Answer page = api.insist("GET", "/v1/verdicts?rule=handed_off&from=" + cursor, "");
+      ClusterApi.Answer page = api.insist("GET", "/v1/verdicts?rule=handed_off&from=" + cursor, "");
       page.body().lines().map(JsonMapper.shared()::readTree).forEach(verdicts::add);
       cursor = page.cursor("Next");
       end = page.cursor("End");

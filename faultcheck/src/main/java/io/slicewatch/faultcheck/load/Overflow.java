@@ -2,7 +2,7 @@ package io.slicewatch.faultcheck.load;
 
 import io.slicewatch.emitter.Event;
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +17,14 @@ final class Overflow {
   /** Short keys would all fit in the least room that an emitter keeps for its drops. */
   private static final String LONG_PREFIX = "x".repeat(100);
 
-  private final Run run;
-  private final Source depot;
-  private final Source courier;
+  private final RunContext run;
+  private final RecordedSource depot;
+  private final RecordedSource courier;
   private final SplittableRandom random;
   private long parcels;
-  private @Nullable Span firstDrop;
+  private @Nullable TimeSpan firstDrop;
 
-  Overflow(Run run) {
+  Overflow(RunContext run) {
     this.run = run;
     random = new SplittableRandom(run.workload.seed());
     depot = run.connect("depot", Types.DISPATCH);
@@ -54,19 +54,19 @@ final class Overflow {
 
   private void dispatch() throws InterruptedException {
     String key = run.name(LONG_PREFIX + parcels++);
-    Span sent = depot.emit(depot.event(Types.DISPATCH).set("parcel", key));
+    TimeSpan sent = depot.emit(depot.event(Types.DISPATCH).set("parcel", key));
     run.sent("dispatch", key, 0, sent);
     if (random.nextInt(20) == 0) {
       return;
     }
     Event delivery = courier.emitter.event(Types.DELIVER).set("parcel", key).after(sent.latestNs());
     AtomicBoolean buffered = new AtomicBoolean();
-    Span time = courier.time(sent.latestNs(), () -> buffered.set(courier.offer(delivery)));
+    TimeSpan time = courier.time(sent.latestNs(), () -> buffered.set(courier.offer(delivery)));
     run.history.add(new Entry.Sent("deliver", "", key, 0, time, !buffered.get()));
     if (!buffered.get() && firstDrop == null) {
       firstDrop = time;
     } else if (buffered.get() && firstDrop != null) {
-      run.history.add(new Entry.Overflowed(new Span(firstDrop.earliestNs(), time.latestNs())));
+      run.history.add(new Entry.Overflowed(new TimeSpan(firstDrop.earliestNs(), time.latestNs())));
       firstDrop = null;
     }
   }

@@ -16,13 +16,13 @@ import java.util.function.LongSupplier;
 
 /** The clients that read verdicts, over HTTP and through the {@code alerts} command. */
 final class Readers {
-  private final Run run;
+  private final RunContext run;
   private final LongSupplier clusterTimeNs;
   private final long firstCursor;
   private final AtomicLong furthestCursor = new AtomicLong();
   private final Map<String, Integer> counts = new ConcurrentHashMap<>();
 
-  Readers(Run run, LongSupplier clusterTimeNs) throws InterruptedException {
+  Readers(RunContext run, LongSupplier clusterTimeNs) throws InterruptedException {
     this.run = run;
     this.clusterTimeNs = clusterTimeNs;
     firstCursor = run.api.insist("GET", "/v1/verdicts?from=end", "").cursor("End");
@@ -34,7 +34,7 @@ final class Readers {
     String node = firstNode;
     long cursor = firstCursor;
     while (true) {
-      Api.Answer page = run.api.get(node, "/v1/verdicts?wait_ms=1000&from=" + cursor);
+      ClusterApi.Answer page = run.api.get(node, "/v1/verdicts?wait_ms=1000&from=" + cursor);
       if (page.status() == 200) {
         page.body().lines().forEach(line -> saw(name, line));
         cursor = page.cursor("Next");
@@ -71,7 +71,7 @@ final class Readers {
     while (true) {
       String node = run.api.anyNode();
       long read = furthestCursor.get();
-      Api.Answer page = run.api.get(node, "/v1/verdicts?from=end");
+      ClusterApi.Answer page = run.api.get(node, "/v1/verdicts?from=end");
       if (page.status() == 200) {
         run.history.add(
             new Entry.LogEnd(node, System.currentTimeMillis(), read, page.cursor("End")));
@@ -105,7 +105,7 @@ final class Readers {
     List<Integer> lines = new ArrayList<>();
     long end = Long.MAX_VALUE;
     for (long cursor = firstCursor; cursor < end; ) {
-      Api.Answer page = run.api.get(node, "/v1/verdicts?from=" + cursor);
+      ClusterApi.Answer page = run.api.get(node, "/v1/verdicts?from=" + cursor);
       if (page.status() != 200) {
         return;
       }

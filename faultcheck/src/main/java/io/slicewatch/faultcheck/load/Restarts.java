@@ -3,7 +3,7 @@ package io.slicewatch.faultcheck.load;
 import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -15,12 +15,12 @@ public final class Restarts {
   private Restarts() {}
 
   /** Closes a source and starts it again, over and over, while it counts on one counter. */
-  static void restart(Run run) throws InterruptedException {
+  static void restart(RunContext run) throws InterruptedException {
     String key = run.name("restarting");
     long count = 0;
     long tag = CausalTag.NONE;
     while (run.playing()) {
-      Source source = run.connect("restarting", Types.BEAT, Types.AUDIT);
+      RecordedSource source = run.connect("restarting", Types.BEAT, Types.AUDIT);
       if (run.api.isOutOfReach()) {
         source.emitter.connected().join();
       }
@@ -29,13 +29,13 @@ public final class Restarts {
         Thread.sleep(10);
       }
       tag = source.emit(source.event(Types.AUDIT).set("counter", key)).latestNs();
-      run.sent("audit", key, count, Span.UNKNOWN);
+      run.sent("audit", key, count, TimeSpan.UNKNOWN);
       run.close(source);
     }
   }
 
   /** Starts processes that emit and die at once, so that their spools must be adopted. */
-  static void kill(Run run) throws IOException, InterruptedException {
+  static void kill(RunContext run) throws IOException, InterruptedException {
     for (int life = 0; run.playing(); life++) {
       String key = run.name("killed" + life);
       ProcessBuilder builder =
@@ -57,7 +57,7 @@ public final class Restarts {
       } finally {
         process.destroyForcibly();
       }
-      run.sent("audit", key, BEATS, Span.UNKNOWN);
+      run.sent("audit", key, BEATS, TimeSpan.UNKNOWN);
       for (int i = 0; i < 50 && run.playing(); i++) {
         Thread.sleep(100);
       }

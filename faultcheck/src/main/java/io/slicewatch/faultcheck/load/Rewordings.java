@@ -1,7 +1,7 @@
 package io.slicewatch.faultcheck.load;
 
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.io.IOException;
 
 /** An operator who edits a rule's message every few seconds, so that edits meet every fault. */
@@ -13,12 +13,12 @@ final class Rewordings {
       rule reworded per door { state start { on knock fail "wording %d" } }
       """;
 
-  private final Run run;
-  private final Source knocker;
+  private final RunContext run;
+  private final RecordedSource knocker;
 
-  Rewordings(Run run) throws IOException, InterruptedException {
+  Rewordings(RunContext run) throws IOException, InterruptedException {
     this.run = run;
-    RuleEdit.apply(run.api, FILE, TEXT.formatted(0), true);
+    RuleEditor.apply(run.api, FILE, TEXT.formatted(0), true);
     knocker = run.connect("knocker", Types.KNOCK);
     knocker.emitter.connected().join();
   }
@@ -28,9 +28,9 @@ final class Rewordings {
     for (int wording = 1; run.playing(); wording++) {
       Thread.sleep(4000);
       long beforeNs = knocker.emitter.clusterTimeNs() - knocker.emitter.stats().clockErrorNs();
-      long effectiveNs = RuleEdit.apply(run.api, FILE, TEXT.formatted(wording), false);
+      long effectiveNs = RuleEditor.apply(run.api, FILE, TEXT.formatted(wording), false);
       run.history.add(
-          new Entry.Reworded(wording, new Span(Math.min(beforeNs, effectiveNs), effectiveNs)));
+          new Entry.Reworded(wording, new TimeSpan(Math.min(beforeNs, effectiveNs), effectiveNs)));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -42,13 +42,13 @@ final class Scripts implements AutoCloseable {
       });
       """;
 
-  private final Run run;
+  private final RunContext run;
   private final Path command;
   private final Path spools = Files.createTempDirectory(Path.of("/dev/shm"), "faultcheck");
   private volatile Process agent;
 
   /** The command is that of a checkout, which has the clients beside it. */
-  Scripts(Run run, Path command) throws IOException {
+  Scripts(RunContext run, Path command) throws IOException {
     this.run = run;
     this.command = command;
     agent = startAgent();
@@ -74,7 +74,7 @@ final class Scripts implements AutoCloseable {
       } finally {
         script.destroyForcibly();
       }
-      run.sent("audit", key, BEATS, Span.UNKNOWN);
+      run.sent("audit", key, BEATS, TimeSpan.UNKNOWN);
       Thread.sleep(3000);
     }
   }

@@ -1,10 +1,10 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,13 +24,13 @@ final class Shop {
 
   private record Happened(String key, long timeNs) {}
 
-  private final Run run;
-  private final Source orders;
+  private final RunContext run;
+  private final RecordedSource orders;
   private final BlockingQueue<Happened> quotes = new LinkedBlockingQueue<>();
   private final BlockingQueue<Happened> shipments = new LinkedBlockingQueue<>();
   private volatile boolean open = true;
 
-  Shop(Run run) {
+  Shop(RunContext run) {
     this.run = run;
     orders = run.connect("orders", Types.ORDER);
     orders.emitter.connected().join();
@@ -70,12 +70,12 @@ final class Shop {
   /** A delay of under a second may count as the event happening later. */
   private void happen(String type, long story, BlockingQueue<Happened> backlog) {
     long nowNs = orders.emitter.clusterTimeNs();
-    run.sent(type, key(story), 0, new Span(nowNs, nowNs + SECOND));
+    run.sent(type, key(story), 0, new TimeSpan(nowNs, nowNs + SECOND));
     backlog.add(new Happened(key(story), nowNs));
   }
 
   private void post(String type, BlockingQueue<Happened> backlog) throws InterruptedException {
-    Posts posts = new Posts(run, run.name(type), Posts.Choice.STICKY);
+    RetriedPosts posts = new RetriedPosts(run, run.name(type), RetriedPosts.Choice.STICKY);
     while (open || !backlog.isEmpty()) {
       Happened first = backlog.poll(STEP_MS, TimeUnit.MILLISECONDS);
       if (first != null) {
@@ -83,7 +83,7 @@ final class Shop {
         backlog.drainTo(batch);
         long tag = posts.post(batch.stream().map(e -> line(type, e.key())).toList(), "");
         for (Happened event : batch) {
-          Span stamp = new Span(event.timeNs() - 100 * MILLISECOND, tag);
+          TimeSpan stamp = new TimeSpan(event.timeNs() - 100 * MILLISECOND, tag);
           run.history.add(new Entry.Arrived(type, event.key(), stamp));
         }
       }

@@ -1,10 +1,10 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
-import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.TimeSpan;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -19,11 +19,11 @@ final class Straggler {
 
   private Straggler() {}
 
-  static void play(Run run) throws InterruptedException {
+  static void play(RunContext run) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(run.workload.seed());
-    Source asker =
+    RecordedSource asker =
         run.connect("asker", builder -> builder.declare(Types.ASK).ownTimes(Duration.ZERO));
-    Source answerer =
+    RecordedSource answerer =
         run.connect("straggler", builder -> builder.declare(Types.ANSWER).ownTimes(Duration.ZERO));
     long firstNs = Math.max(asker.emitter.connected().join(), answerer.emitter.connected().join());
     while (asker.emitter.clusterTimeNs() <= firstNs) {
@@ -45,7 +45,7 @@ final class Straggler {
         askedNs = Math.max(askedNs + 2, asker.emitter.clusterTimeNs());
         asker.emit(asker.event(Types.ASK).at(askedNs).set("request", key));
         asker.emitter.promise(askedNs);
-        run.sent("ask", key, 0, Span.at(askedNs));
+        run.sent("ask", key, 0, TimeSpan.at(askedNs));
         // Exactly at the deadline is in time, and a nanosecond later is not.
         int draw = random.nextInt(10);
         if (draw > 0) {
@@ -66,12 +66,12 @@ final class Straggler {
     run.close(answerer);
   }
 
-  private static void catchUp(Run run, Source answerer, Queue<Answer> answers, long nowNs)
+  private static void catchUp(RunContext run, RecordedSource answerer, Queue<Answer> answers, long nowNs)
       throws InterruptedException {
     while (!answers.isEmpty() && answers.element().timeNs() <= nowNs) {
       Answer answer = answers.remove();
       answerer.emit(answerer.event(Types.ANSWER).at(answer.timeNs()).set("request", answer.key()));
-      run.sent("answer", answer.key(), 0, Span.at(answer.timeNs()));
+      run.sent("answer", answer.key(), 0, TimeSpan.at(answer.timeNs()));
     }
     answerer.emitter.promise(nowNs);
   }

@@ -6,20 +6,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Faults that strike while the cluster is getting over another. {@link Harm} describes each. */
+/** Faults that strike while the cluster is getting over another. {@link FaultKind} describes each. */
 final class CompoundFaults {
   private static final int CHAOS_STEPS = 24;
 
   private CompoundFaults() {}
 
-  static void restartInTurn(Strike strike) throws IOException, InterruptedException {
+  static void restartInTurn(ActiveFault strike) throws IOException, InterruptedException {
     for (int node : strike.cluster.members()) {
       strike.restart(node, 0, 500);
       strike.cluster.awaitHealth();
     }
   }
 
-  static void crashInTurn(Strike strike) throws IOException, InterruptedException {
+  static void crashInTurn(ActiveFault strike) throws IOException, InterruptedException {
     List<Integer> nodes = strike.cluster.members();
     for (int turn = 0; turn < 4; turn++) {
       Collections.rotate(nodes, 2);
@@ -30,7 +30,7 @@ final class CompoundFaults {
     }
   }
 
-  static void pauseInRebuild(Strike strike) throws IOException, InterruptedException {
+  static void pauseInRebuild(ActiveFault strike) throws IOException, InterruptedException {
     strike.growTo(4);
     strike.kill(List.of(strike.node));
     for (int i = 0; i < 70 && strike.cluster.status().path("moves").isEmpty(); i++) {
@@ -42,7 +42,7 @@ final class CompoundFaults {
     strike.cluster.join(strike.node);
   }
 
-  static void killInDrain(Strike strike) throws IOException, InterruptedException {
+  static void killInDrain(ActiveFault strike) throws IOException, InterruptedException {
     strike.growTo(4);
     strike.cluster.drain(
         strike.node,
@@ -53,25 +53,25 @@ final class CompoundFaults {
         });
   }
 
-  static void killAllInDrain(Strike strike) throws IOException, InterruptedException {
+  static void killAllInDrain(ActiveFault strike) throws IOException, InterruptedException {
     strike.growTo(4);
     strike.cluster.drain(
         strike.node,
         () -> {
           strike.sleep(0, 2000);
-          NodeFaults.killAll(strike);
+          ProcessFaults.killAll(strike);
         });
   }
 
-  static void killAllWithOldDisk(Strike strike) throws IOException, InterruptedException {
-    NodeFaults.snapshot(strike);
+  static void killAllWithOldDisk(ActiveFault strike) throws IOException, InterruptedException {
+    ProcessFaults.snapshot(strike);
     strike.kill(strike.cluster.members());
-    NodeFaults.rollBack(strike);
+    ProcessFaults.rollBack(strike);
     strike.waitAlone();
     strike.start(strike.cluster.members());
   }
 
-  static void startStaleNodeFirst(Strike strike) throws IOException, InterruptedException {
+  static void startStaleNodeFirst(ActiveFault strike) throws IOException, InterruptedException {
     strike.kill(List.of(strike.node));
     strike.sleep(18_000, 28_000);
     strike.kill(strike.others);
@@ -81,7 +81,7 @@ final class CompoundFaults {
     strike.start(strike.others);
   }
 
-  static void loseOneInOutage(Strike strike) throws IOException, InterruptedException {
+  static void loseOneInOutage(ActiveFault strike) throws IOException, InterruptedException {
     int size = strike.cluster.members().size();
     String lost = strike.cluster.idOf(strike.node);
     strike.kill(strike.cluster.members());
@@ -96,14 +96,14 @@ final class CompoundFaults {
   }
 
   /** Each step harms a node or the network, or mends it if it is harmed. */
-  static void chaos(Strike strike) throws IOException, InterruptedException {
-    LocalCluster cluster = strike.cluster;
+  static void chaos(ActiveFault strike) throws IOException, InterruptedException {
+    ClusterUnderTest cluster = strike.cluster;
     List<Integer> nodes = cluster.members();
-    Map<Integer, Harm.Action> mends = new HashMap<>();
+    Map<Integer, FaultKind.Action> mends = new HashMap<>();
     for (int step = 0; step < CHAOS_STEPS; step++) {
       int choice =
-          strike.random.nextInt(nodes.size() + (cluster.has(Harm.Means.PARTITIONS) ? 1 : 0));
-      Harm.Action mend = mends.remove(choice);
+          strike.random.nextInt(nodes.size() + (cluster.has(FaultKind.Means.PARTITIONS) ? 1 : 0));
+      FaultKind.Action mend = mends.remove(choice);
       if (mend != null) {
         mend.run(strike);
       } else if (choice == nodes.size()) {
@@ -116,18 +116,18 @@ final class CompoundFaults {
       }
       strike.sleep(200, 2500);
     }
-    for (Harm.Action mend : mends.values()) {
+    for (FaultKind.Action mend : mends.values()) {
       mend.run(strike);
     }
   }
 
   /** Pauses or ends a node, and returns what undoes that. */
-  private static Harm.Action stop(Strike strike, List<Integer> node)
+  private static FaultKind.Action stop(ActiveFault strike, List<Integer> node)
       throws IOException, InterruptedException {
     if (strike.random.nextBoolean()) {
       strike.cluster.signal("STOP", node);
       return _ -> strike.cluster.signal("CONT", node);
-    } else if (strike.cluster.has(Harm.Means.DISKS)) {
+    } else if (strike.cluster.has(FaultKind.Means.DISKS)) {
       strike.cutPower(node);
     } else {
       strike.kill(node);

@@ -1,7 +1,7 @@
 package io.slicewatch.faultcheck.local;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
-import static io.slicewatch.faultcheck.history.Times.SECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Question;
@@ -10,14 +10,14 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 
-/** The faults of clocks, disks and power. {@link Harm} describes each. */
+/** The faults of clocks, disks and power. {@link FaultKind} describes each. */
 final class MachineFaults {
   private static final long HOUR_NS = 3600 * SECOND;
   private static final long LITTLE_ROOM_BYTES = 100 << 20;
 
   private MachineFaults() {}
 
-  static void jumpWallClocks(Strike strike) throws IOException, InterruptedException {
+  static void jumpWallClocks(ActiveFault strike) throws IOException, InterruptedException {
     long jumpNs = strike.random.nextBoolean() ? HOUR_NS : -HOUR_NS;
     with(
         strike,
@@ -26,12 +26,12 @@ final class MachineFaults {
         jumpNs,
         _ -> {
           Thread.sleep(4000);
-          NodeFaults.kill(strike);
+          ProcessFaults.kill(strike);
           Thread.sleep(8000);
         });
   }
 
-  static void jumpWallClocksInOutage(Strike strike) throws IOException, InterruptedException {
+  static void jumpWallClocksInOutage(ActiveFault strike) throws IOException, InterruptedException {
     List<Long> jumpsNs = List.of(HOUR_NS, 60 * SECOND, -5 * SECOND, -HOUR_NS);
     List<Integer> all = strike.cluster.members();
     strike.kill(all);
@@ -43,7 +43,7 @@ final class MachineFaults {
         MachineFaults::endOutage);
   }
 
-  static void rebootAll(Strike strike) throws IOException, InterruptedException {
+  static void rebootAll(ActiveFault strike) throws IOException, InterruptedException {
     List<Integer> all = strike.cluster.members();
     strike.kill(all);
     for (int node : all) {
@@ -53,12 +53,12 @@ final class MachineFaults {
     with(strike, all, Setting.WALL_AHEAD_NS, stepNs, MachineFaults::endOutage);
   }
 
-  static void suspend(Strike strike) throws IOException, InterruptedException {
+  static void suspend(ActiveFault strike) throws IOException, InterruptedException {
     whileSuspended(strike, _ -> strike.sleep(300, 5000));
     stopAvoiding(strike);
   }
 
-  static void suspendAlone(Strike strike) throws IOException, InterruptedException {
+  static void suspendAlone(ActiveFault strike) throws IOException, InterruptedException {
     whileSuspended(
         strike,
         _ -> {
@@ -69,7 +69,7 @@ final class MachineFaults {
     stopAvoiding(strike);
   }
 
-  static void drift(Strike strike) throws IOException, InterruptedException {
+  static void drift(ActiveFault strike) throws IOException, InterruptedException {
     List<Integer> fast = List.of(strike.node);
     with(
         strike,
@@ -91,23 +91,23 @@ final class MachineFaults {
                         _ -> Thread.sleep(26_000))));
   }
 
-  static void slowSyncs(Strike strike) throws IOException, InterruptedException {
+  static void slowSyncs(ActiveFault strike) throws IOException, InterruptedException {
     for (List<Integer> nodes : List.of(List.of(strike.node), strike.cluster.members())) {
       with(strike, nodes, Setting.SYNC_MS, 600, _ -> strike.sleep(8000, 12_000));
     }
   }
 
-  static void hangSyncs(Strike strike) throws IOException, InterruptedException {
+  static void hangSyncs(ActiveFault strike) throws IOException, InterruptedException {
     with(
         strike,
         List.of(strike.node),
         Setting.SYNC_MS,
         Integer.MAX_VALUE,
-        _ -> strike.survive(_ -> Thread.sleep(Strike.LASTING_MS)));
+        _ -> strike.survive(_ -> Thread.sleep(ActiveFault.LASTING_MS)));
   }
 
-  static void failSyncs(Strike strike) throws IOException, InterruptedException {
-    LocalCluster cluster = strike.cluster;
+  static void failSyncs(ActiveFault strike) throws IOException, InterruptedException {
+    ClusterUnderTest cluster = strike.cluster;
     with(
         strike,
         List.of(strike.node),
@@ -117,7 +117,7 @@ final class MachineFaults {
     cluster.start(strike.node);
   }
 
-  static void fillDisks(Strike strike) throws IOException, InterruptedException {
+  static void fillDisks(ActiveFault strike) throws IOException, InterruptedException {
     Disks disks = strike.cluster.disks();
     disks.fill(strike.node, LITTLE_ROOM_BYTES);
     strike.sleep(8000, 12_000);
@@ -130,7 +130,7 @@ final class MachineFaults {
     }
   }
 
-  static void cutPower(Strike strike) throws IOException, InterruptedException {
+  static void cutPower(ActiveFault strike) throws IOException, InterruptedException {
     List<Integer> nodes = strike.cluster.members();
     for (int count : List.of(1, nodes.size(), 2)) {
       Collections.shuffle(nodes, strike.random);
@@ -140,7 +140,7 @@ final class MachineFaults {
     }
   }
 
-  static void cutPowerAndEmptyDisk(Strike strike) throws IOException, InterruptedException {
+  static void cutPowerAndEmptyDisk(ActiveFault strike) throws IOException, InterruptedException {
     strike.cutPower(strike.cluster.members());
     strike.cluster.wipe(strike.node);
     strike.waitAlone();
@@ -149,14 +149,14 @@ final class MachineFaults {
   }
 
   /** The clocks stay wrong until the nodes have had time to agree on the cluster's time. */
-  private static void endOutage(Strike strike) throws IOException, InterruptedException {
+  private static void endOutage(ActiveFault strike) throws IOException, InterruptedException {
     strike.waitAlone();
     strike.start(strike.cluster.members());
     Thread.sleep(15_000);
   }
 
   /** The wall clock and the uptime go on, as they do on Linux. */
-  private static void whileSuspended(Strike strike, Harm.Action meanwhile)
+  private static void whileSuspended(ActiveFault strike, FaultKind.Action meanwhile)
       throws IOException, InterruptedException {
     // A post that the node cannot date is a gap, which would end the exactness of every count.
     strike.cluster.api().avoid(strike.cluster.address(strike.node));
@@ -171,13 +171,13 @@ final class MachineFaults {
     strike.history.add(new Entry.Suspended(fromMs, System.currentTimeMillis()));
   }
 
-  private static void stopAvoiding(Strike strike) throws IOException, InterruptedException {
+  private static void stopAvoiding(ActiveFault strike) throws IOException, InterruptedException {
     strike.cluster.awaitHealth();
     strike.cluster.api().avoid("");
   }
 
   private static void with(
-      Strike strike, List<Integer> nodes, Setting setting, long amount, Harm.Action meanwhile)
+      ActiveFault strike, List<Integer> nodes, Setting setting, long amount, FaultKind.Action meanwhile)
       throws IOException, InterruptedException {
     nodes.forEach(node -> strike.cluster.shim().add(node, setting, amount));
     meanwhile.run(strike);

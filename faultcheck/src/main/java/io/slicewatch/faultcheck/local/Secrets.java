@@ -4,7 +4,7 @@ import io.slicewatch.emitter.Credentials;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Question;
-import io.slicewatch.faultcheck.load.Api;
+import io.slicewatch.faultcheck.load.ClusterApi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,14 +14,14 @@ import java.util.List;
 final class Secrets {
   private Secrets() {}
 
-  static void inspect(LocalCluster cluster, History history)
+  static void inspect(ClusterUnderTest cluster, History history)
       throws IOException, InterruptedException {
     for (int node : cluster.members()) {
       String mode =
           PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.data(node)));
       note(history, Question.OTHERS_CAN_ENTER_A_DATA_FOLDER, !mode.endsWith("------"));
     }
-    if (!cluster.has(Harm.Means.PARTITIONS)) {
+    if (!cluster.has(FaultKind.Means.PARTITIONS)) {
       return;
     }
     note(history, Question.AN_EMIT_TOKEN, statuses(cluster, token(cluster, "emit")));
@@ -35,8 +35,8 @@ final class Secrets {
     }
   }
 
-  private static String statuses(LocalCluster cluster, String token) throws InterruptedException {
-    Api api = cluster.api();
+  private static String statuses(ClusterUnderTest cluster, String token) throws InterruptedException {
+    ClusterApi api = cluster.api();
     return api.insist("GET", "/v1/verdicts?from=end", "", "Authorization", "Bearer " + token)
             .status()
         + " "
@@ -45,7 +45,7 @@ final class Secrets {
             .status();
   }
 
-  private static String token(LocalCluster cluster, String role) throws IOException {
+  private static String token(ClusterUnderTest cluster, String role) throws IOException {
     return Credentials.read(cluster.credentials(role)).token();
   }
 

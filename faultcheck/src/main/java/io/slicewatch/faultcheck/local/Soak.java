@@ -1,11 +1,11 @@
 package io.slicewatch.faultcheck.local;
 
-import io.slicewatch.faultcheck.check.Checker;
+import io.slicewatch.faultcheck.check.HistoryChecker;
 import io.slicewatch.faultcheck.check.Timings;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
-import io.slicewatch.faultcheck.load.Recorder;
-import io.slicewatch.faultcheck.load.Workload;
+import io.slicewatch.faultcheck.load.HistoryRecorder;
+import io.slicewatch.faultcheck.load.RecordedWorkload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,26 +37,26 @@ public final class Soak {
       double diskMb,
       long p99Ms) {}
 
-  private final LocalCluster cluster;
-  private final Nemesis nemesis;
-  private final List<Harm> harms;
+  private final ClusterUnderTest cluster;
+  private final FaultInjector injector;
+  private final List<FaultKind> faultKinds;
   private final List<Round> rounds = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
   private double uptimeSeconds;
   private long fromMs;
   private long untilMs;
 
-  public Soak(LocalCluster cluster, Nemesis nemesis, List<Harm> harms) {
+  public Soak(ClusterUnderTest cluster, FaultInjector injector, List<FaultKind> faultKinds) {
     this.cluster = cluster;
-    this.nemesis = nemesis;
-    this.harms = harms;
+    this.injector = injector;
+    this.faultKinds = faultKinds;
   }
 
   /** Returns whether every round passed. Only the histories of those that failed are kept. */
-  public boolean run(int count, Workload first, Path folder)
+  public boolean run(int count, RecordedWorkload first, Path folder)
       throws IOException, InterruptedException {
     List<Integer> failed = new ArrayList<>();
-    Workload workload = first;
+    RecordedWorkload workload = first;
     for (int round = 1; round <= count; round++) {
       Path file = folder.resolve("history-" + round + ".jsonl");
       if (play(workload, file)) {
@@ -71,17 +71,17 @@ public final class Soak {
     return failed.isEmpty();
   }
 
-  private boolean play(Workload workload, Path file) throws IOException, InterruptedException {
+  private boolean play(RecordedWorkload workload, Path file) throws IOException, InterruptedException {
     try (History history = new History(file)) {
-      new Recorder(cluster.api(), history, workload)
+      new HistoryRecorder(cluster.api(), history, workload)
           .record(() -> {
-            nemesis.run(
-                harms, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), false, history);
+            injector.run(
+                faultKinds, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), false, history);
             calm();
           });
-      nemesis.requireHealth(history);
+      injector.requireHealth(history);
       note(history.entries());
-      return Checker.report(history.entries(), System.out);
+      return HistoryChecker.report(history.entries(), System.out);
     }
   }
 

@@ -1,12 +1,12 @@
 package io.slicewatch.faultcheck.check;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Question;
-import io.slicewatch.faultcheck.history.Span;
-import io.slicewatch.faultcheck.history.Times;
+import io.slicewatch.faultcheck.history.TimeSpan;
+import io.slicewatch.faultcheck.history.Timestamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Story {
     sent("release", "", "r-both", 0, 6001);
     violation("both", "settled", "r-both", "released after capture", 6001);
     sent("hold", "r-b", "r-lost", 0, 4000);
-    entries.add(new Entry.Sent("capture", "", "r-lost", 0, Span.at(4200 * MILLISECOND), true));
+    entries.add(new Entry.Sent("capture", "", "r-lost", 0, TimeSpan.at(4200 * MILLISECOND), true));
     doubt("lost", "settled", "r-lost", 4200);
     doubt("lost too", "ends_with_account", "r-b r-lost", 4200);
     doubt("gap", "settled", "", 4000);
@@ -186,12 +186,12 @@ final class Story {
     entries.add(new Entry.Arrived(type, key, span(arrivedMs, arrivedMs)));
   }
 
-  static Span span(long fromMs, long untilMs) {
-    return new Span(fromMs * MILLISECOND, untilMs * MILLISECOND);
+  static TimeSpan span(long fromMs, long untilMs) {
+    return new TimeSpan(fromMs * MILLISECOND, untilMs * MILLISECOND);
   }
 
   void sent(String type, String account, String key, long n, long timeMs) {
-    entries.add(new Entry.Sent(type, account, key, n, Span.at(timeMs * MILLISECOND), false));
+    entries.add(new Entry.Sent(type, account, key, n, TimeSpan.at(timeMs * MILLISECOND), false));
   }
 
   void violation(String id, String rule, String key, String message, long timeMs) {
@@ -204,7 +204,7 @@ final class Story {
             JsonMapper.shared()
                 .readTree(json("mass", "inconclusive", rule, "", "", fromMs, "late"));
     json.put("lost_events", size);
-    ((ObjectNode) json.path("gaps").path(0)).put("until", Times.format(untilMs * MILLISECOND));
+    ((ObjectNode) json.path("gaps").path(0)).put("until", Timestamps.format(untilMs * MILLISECOND));
     verdicts.put("mass", json.toString());
   }
 
@@ -245,7 +245,7 @@ final class Story {
     for (String value : key.isEmpty() ? new String[0] : key.split(" ", -1)) {
       binding.put("p" + binding.size(), value);
     }
-    String time = Times.format(timeMs * MILLISECOND);
+    String time = Timestamps.format(timeMs * MILLISECOND);
     return JsonMapper.shared()
         .writeValueAsString(
             Map.of(

@@ -43,9 +43,9 @@ public final class ClientAgent {
   private final Consumer<String> out;
   private final Set<Path> relayed = ConcurrentHashMap.newKeySet();
   private final RareWarning trouble = new RareWarning(LOG);
-  private final Newcomers newcomers = new Newcomers();
+  private final NewEmitters newEmitters = new NewEmitters();
   private final ClockFiles clock;
-  private final Duty duty;
+  private final AgentLock agentLock;
   private Set<Path> seen = Set.of();
 
   /**
@@ -67,7 +67,7 @@ public final class ClientAgent {
         && !user.equals(Files.getAttribute(root, "unix:uid", NOFOLLOW_LINKS))) {
       throw new IOException(root + " belongs to another user. Set SLICEWATCH_SPOOL_DIR");
     }
-    this.duty = new Duty(root.resolve("agents"));
+    this.agentLock = new AgentLock(root.resolve("agents"));
   }
 
   /** Lets every user make spools in a folder, and remove only their own, as in {@code /tmp}. */
@@ -104,7 +104,7 @@ public final class ClientAgent {
 
   /** Says that this agent is stopping, and returns whether another serves the same folder. */
   public boolean handOver() {
-    return duty.passToAnother();
+    return agentLock.passToAnother();
   }
 
   private Set<Path> clients() throws IOException {
@@ -118,7 +118,7 @@ public final class ClientAgent {
       createFolder();
       long scanNs = System.nanoTime();
       Set<Path> clients = clients();
-      newcomers.found(
+      newEmitters.found(
           clients.stream()
               .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
               .toList(),
@@ -144,7 +144,7 @@ public final class ClientAgent {
       try {
         if (Files.notExists(client.resolve(ClientFolder.HEADER))) {
           // Its last relay has deleted it since the scan.
-          newcomers.remove(client);
+          newEmitters.remove(client);
           return;
         }
         ClientRelay relay =
@@ -152,11 +152,11 @@ public final class ClientAgent {
                 new ClientFolder(client),
                 new Relay(nodes.forLog(0)),
                 times,
-                newcomers,
+                newEmitters,
                 this::shareBytes);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {
-        newcomers.remove(client);
+        newEmitters.remove(client);
         trouble.warn("cannot relay " + client + ", and will try again: " + e);
         Thread.sleep(RETRY_PAUSE);
       }

@@ -34,7 +34,7 @@ final class ClientRelay {
   private final ClientFolder folder;
   private final Relay relay;
   private final ClusterTimes times;
-  private final Newcomers newcomers;
+  private final NewEmitters newEmitters;
   private final IntSupplier shareBytes;
   private final ClientFolder.Header header;
 
@@ -66,7 +66,7 @@ final class ClientRelay {
       ClientFolder folder,
       Relay relay,
       ClusterTimes times,
-      Newcomers newcomers,
+      NewEmitters newEmitters,
       IntSupplier shareBytes)
       throws IOException {
     this.header = folder.header();
@@ -76,7 +76,7 @@ final class ClientRelay {
     this.folder = folder;
     this.relay = relay;
     this.times = times;
-    this.newcomers = newcomers;
+    this.newEmitters = newEmitters;
     this.shareBytes = shareBytes;
     this.home = header.isInHostsLane() ? header.boot() : null;
     this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
@@ -93,15 +93,15 @@ final class ClientRelay {
       closeAfterReboot();
     }
     folder.delete();
-    newcomers.remove(folder.path());
+    newEmitters.remove(folder.path());
     return header.source();
   }
 
   private void relayToTheEnd() throws IOException, InterruptedException {
-    try (Pulse pulse = new Pulse(folder.path().resolve("alive"))) {
+    try (LivenessSocket liveness = new LivenessSocket(folder.path().resolve("alive"))) {
       for (Next next = Next.SEND_MORE; next != Next.END; ) {
         long startNs = System.nanoTime();
-        next = sendBatch(pulse.hasEnded());
+        next = sendBatch(liveness.hasEnded());
         if (next == Next.WAIT) {
           Thread.sleep(Relay.PROMISE_EVERY.minus(Duration.ofNanos(System.nanoTime() - startNs)));
         }
@@ -212,15 +212,15 @@ final class ClientRelay {
   /** Waits briefly, since it must go on giving signs of life. */
   private boolean awaitNewcomersUntil(long momentNs) throws InterruptedException {
     long untilNs = System.nanoTime() + Relay.PROMISE_EVERY.toNanos();
-    while (newcomers.allWatchedUntilNs() < momentNs && System.nanoTime() < untilNs) {
+    while (newEmitters.allWatchedUntilNs() < momentNs && System.nanoTime() < untilNs) {
       Thread.sleep(10);
     }
-    return newcomers.allWatchedUntilNs() >= momentNs;
+    return newEmitters.allWatchedUntilNs() >= momentNs;
   }
 
   /** It has read the marks only up to {@code beforeNs}, and waits for this host's newcomers. */
   private long mostPromiseNs(long beforeNs) {
-    long momentNs = Math.min(beforeNs, newcomers.allWatchedUntilNs());
+    long momentNs = Math.min(beforeNs, newEmitters.allWatchedUntilNs());
     return momentNs == Long.MIN_VALUE ? 0 : times.readings().earliestAt(momentNs) - 1;
   }
 
@@ -258,7 +258,7 @@ final class ClientRelay {
       // A restored lane asks for lines again. Only their own times show it which were judged.
       settled = BatchDraft.Settled.atStart(settled.droppedUntilNs());
     }
-    newcomers.served(System.nanoTime());
+    newEmitters.served(System.nanoTime());
     folder.trim(position);
     return position == batch.header().next();
   }
@@ -270,7 +270,7 @@ final class ClientRelay {
     settled = after;
     unknownFromNs = 0;
     if (!watched) {
-      newcomers.remove(folder.path());
+      newEmitters.remove(folder.path());
       folder.markWatched();
       watched = true;
     }

@@ -121,7 +121,7 @@ final class Brokers implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
 
-  /** Under the second that {@link Progress} takes for an outage. */
+  /** Under the second that {@link PartitionProgress} takes for an outage. */
   private static final int PING_MS = 700;
 
   /** Several times this is under that second too. */

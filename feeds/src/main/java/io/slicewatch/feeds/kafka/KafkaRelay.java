@@ -74,7 +74,7 @@ public final class KafkaRelay {
   private final Brokers brokers;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ClusterTimes times;
-  private final Starts starts;
+  private final StartOffsets starts;
   private final HeartbeatTopics heartbeats;
   private final Map<TopicPartition, Assigned> assigned = new HashMap<>();
   private final RareWarning trouble = new RareWarning(LOG);
@@ -88,7 +88,7 @@ public final class KafkaRelay {
       Brokers brokers,
       KafkaConsumer<byte[], byte[]> consumer,
       ClusterTimes times,
-      Starts starts,
+      StartOffsets starts,
       HeartbeatTopics heartbeats) {
     this.nodes = nodes;
     this.out = out;
@@ -109,7 +109,7 @@ public final class KafkaRelay {
       KafkaSettings settings, Nodes nodes, Consumer<String> out, CompletableFuture<?> stop)
       throws InterruptedException {
     Consumers consumers = new Consumers(settings.client());
-    RecordFormat format = settings.format();
+    TopicFormat format = settings.format();
     RecordReader reader =
         new RecordReader(
             format,
@@ -128,7 +128,7 @@ public final class KafkaRelay {
       }
       ClusterTimes times = ClusterTimes.start(nodes, null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(settings.groupId().get())) {
-        Starts starts = new Starts(settings, nodes, brokers, times, consumers, reader);
+        StartOffsets starts = new StartOffsets(settings, nodes, brokers, times, consumers, reader);
         starts.begin(settings.topics().stream().map(brokers::require).toList());
         new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
             .run(settings.topics(), stop);

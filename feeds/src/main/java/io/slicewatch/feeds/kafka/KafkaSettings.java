@@ -35,5 +35,5 @@ public record KafkaSettings(
     boolean followsRecords,
     boolean fresh,
     boolean oneProducer,
-    RecordFormat format,
+    TopicFormat format,
     List<String> heartbeats) {}

@@ -62,7 +62,7 @@ final class Partition {
   private final Relay relay;
   private final Deque<Fetched> fetched = new ArrayDeque<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
-  private final Progress progress;
+  private final PartitionProgress progress;
   private final Reading reading;
   private final RareWarning unreadable = new RareWarning(LOG);
   private final RareWarning lacksId = new RareWarning(LOG);
@@ -110,7 +110,7 @@ final class Partition {
     this.log = log;
     this.errorNs = errorNs;
     this.relay = relay;
-    this.progress = new Progress(topic.isReplicated(), kept);
+    this.progress = new PartitionProgress(topic.isReplicated(), kept);
     this.position = position;
     this.fetchedUntil = new Place(position, kept.recordEpoch());
     this.checkedUntil = fetchedUntil;

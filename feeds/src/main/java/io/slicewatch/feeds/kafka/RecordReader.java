@@ -35,15 +35,15 @@ final class RecordReader {
     }
   }
 
-  private final RecordFormat format;
+  private final TopicFormat format;
   private final @Nullable SchemaRegistry registry;
 
-  RecordReader(RecordFormat format, @Nullable SchemaRegistry registry) {
+  RecordReader(TopicFormat format, @Nullable SchemaRegistry registry) {
     this.format = format;
     this.registry = registry;
   }
 
-  RecordFormat format() {
+  TopicFormat format() {
     return format;
   }
 
@@ -101,9 +101,9 @@ final class RecordReader {
 
   private void addMetadata(ConsumerRecord<byte[], byte[]> record, ObjectNode event)
       throws SchemaRegistry.Awaited {
-    event.put(RecordFormat.TOPIC, record.topic());
-    event.set(RecordFormat.KEY, key(record.key()));
-    ObjectNode headers = event.putObject(RecordFormat.HEADER);
+    event.put(TopicFormat.TOPIC, record.topic());
+    event.set(TopicFormat.KEY, key(record.key()));
+    ObjectNode headers = event.putObject(TopicFormat.HEADER);
     for (Header header : record.headers()) {
       headers.set(header.key(), textOrBase64(header.value()));
     }

@@ -2,7 +2,7 @@ package io.slicewatch.feeds.otlp;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.traces.ExactJson;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.time.Instant;
@@ -31,7 +31,7 @@ record OtlpRecord(
           TraceOptions.NO_COLUMN,
           UNUSABLE,
           TraceOptions.NO_COLUMN,
-          Times.Unit.NS,
+          TimeParser.Unit.NS,
           null,
           false,
           null);

@@ -30,7 +30,7 @@ class ClientRelayTest implements Nodes {
 
   private final long offsetNs = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   private final List<RelayBatch> taken = new ArrayList<>();
-  private final Newcomers newcomers = new Newcomers();
+  private final NewEmitters newEmitters = new NewEmitters();
   @TempDir Path folder;
   private long position = RelayBatch.NO_POSITION;
   private Predicate<RelayBatch> killsAgent = _ -> false;
@@ -43,7 +43,7 @@ class ClientRelayTest implements Nodes {
     writeHeader(ClockFiles.boot());
     Files.write(folder.resolve("drops"), new byte[16]);
     Files.createFile(folder.resolve("0.log"));
-    newcomers.found(List.of(), Long.MAX_VALUE / 2);
+    newEmitters.found(List.of(), Long.MAX_VALUE / 2);
   }
 
   @Test
@@ -141,8 +141,8 @@ class ClientRelayTest implements Nodes {
   @Test
   void neitherAPromiseNorTheEndPassesANewcomer() throws Exception {
     long scannedNs = System.nanoTime();
-    newcomers.found(List.of(), scannedNs);
-    newcomers.found(List.of(Path.of("child")), scannedNs + 1);
+    newEmitters.found(List.of(), scannedNs);
+    newEmitters.found(List.of(Path.of("child")), scannedNs + 1);
     emit();
     killsAgent = _ -> taken.size() == 3;
 
@@ -160,9 +160,9 @@ class ClientRelayTest implements Nodes {
     killsAgent =
         _ -> {
           // Each batch finds a newcomer that came during the one before, and the older one taken.
-          newcomers.remove(Path.of("child" + batches[0]++));
-          newcomers.found(List.of(), System.nanoTime());
-          newcomers.found(List.of(Path.of("child" + batches[0])), System.nanoTime());
+          newEmitters.remove(Path.of("child" + batches[0]++));
+          newEmitters.found(List.of(), System.nanoTime());
+          newEmitters.found(List.of(Path.of("child" + batches[0])), System.nanoTime());
           return batches[0] > 10;
         };
 
@@ -251,7 +251,7 @@ class ClientRelayTest implements Nodes {
 
   private void run() throws IOException, InterruptedException {
     ClusterTimes times = ClusterTimes.start(this, null);
-    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newcomers, () -> shareBytes)
+    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, () -> shareBytes)
         .run();
   }
 

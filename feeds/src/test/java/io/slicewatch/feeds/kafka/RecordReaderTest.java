@@ -140,7 +140,7 @@ class RecordReaderTest {
         .hasCauseInstanceOf(KafkaProblem.class)
         .hasMessageContaining("basic.auth.user.info");
     RecordReader without =
-        new RecordReader(new RecordFormat(List.of(), false, false, null, 0), null);
+        new RecordReader(new TopicFormat(List.of(), false, false, null, 0), null);
     assertThat(without.readOrWait(record).problem()).contains("--schema-registry");
   }
 
@@ -211,7 +211,7 @@ class RecordReaderTest {
   private RecordReader reader(String userInfo, boolean addsMetadata, @Nullable String id) {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
     return new RecordReader(
-        new RecordFormat(urls, false, addsMetadata, id, 10),
+        new TopicFormat(urls, false, addsMetadata, id, 10),
         new SchemaRegistry(urls, Map.of("basic.auth.user.info", userInfo)));
   }
 

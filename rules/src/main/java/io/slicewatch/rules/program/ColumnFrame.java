@@ -52,7 +52,7 @@ public final class ColumnFrame {
   private boolean areCellsKnown;
 
   @SuppressWarnings("NullAway.Init")
-  private EventType type;
+  private RoutedType type;
 
   private byte[] bytes = {};
   private int[] fieldsAt = {};
@@ -65,7 +65,7 @@ public final class ColumnFrame {
   }
 
   /** Sets the events, none of which is lost or late. Every column that it gave is then spoilt. */
-  public void events(EventType type, byte[] bytes, int[] fieldsAt, long[] timesNs, int count) {
+  public void events(RoutedType type, byte[] bytes, int[] fieldsAt, long[] timesNs, int count) {
     this.type = type;
     this.bytes = bytes;
     this.fieldsAt = fieldsAt;
@@ -115,7 +115,7 @@ public final class ColumnFrame {
     return line;
   }
 
-  private boolean holdsForFirst(Node guard) {
+  private boolean holdsForFirst(ExprNode guard) {
     int before = used;
     long[] holds = guard.numbers(this);
     long first = holds[0];
@@ -184,7 +184,7 @@ public final class ColumnFrame {
 
   private void read(FieldType field, long[] values) {
     for (int i = 0; i < count; i++) {
-      values[i] = EventType.number(field, bytes, offsets[i]);
+      values[i] = RoutedType.number(field, bytes, offsets[i]);
     }
   }
 
@@ -207,7 +207,7 @@ public final class ColumnFrame {
   }
 
   /** Evaluates a node for one event after another. */
-  long[] oneByOne(Node node) {
+  long[] oneByOne(ExprNode node) {
     int width = type.usedCells();
     if (!areCellsKnown) {
       areCellsKnown = true;
@@ -217,7 +217,7 @@ public final class ColumnFrame {
       }
       for (int field = -1; (field = knownFields.nextSetBit(field + 1)) >= 0; ) {
         for (int i = 0; i < count; i++) {
-          cells[i * width + field * EventType.FIELD_CELLS] = fields.get(field)[i];
+          cells[i * width + field * RoutedType.FIELD_CELLS] = fields.get(field)[i];
         }
       }
     }

@@ -53,7 +53,7 @@ public final class Frame {
   }
 
   /** Sets the event, whose fields start at {@code offset}, for the steps that follow. */
-  public void event(EventType type, byte[] bytes, int offset, long timeNs) {
+  public void event(RoutedType type, byte[] bytes, int offset, long timeNs) {
     if (ownCells.length < type.usedCells()) {
       ownCells = new long[type.usedCells()];
     }
@@ -61,7 +61,7 @@ public final class Frame {
     event(bytes, offset, ownCells, 0, timeNs);
   }
 
-  /** Does the same for an event that has been {@linkplain EventType#decode decoded}. */
+  /** Does the same for an event that has been {@linkplain RoutedType#decode decoded}. */
   @SuppressWarnings("ReferenceEquality")
   public void event(byte[] bytes, int offset, long[] cells, int firstCell, long timeNs) {
     // Storing a reference runs the collector's barrier, and a block's events share their arrays.
@@ -255,7 +255,7 @@ public final class Frame {
   }
 
   /** Leaves the old values staged. */
-  private void assign(int[] variables, Node[] values) {
+  private void assign(int[] variables, ExprNode[] values) {
     for (int i = 0; i < variables.length; i++) {
       if (values[i].isText) {
         Text value = values[i].text(this, left);
@@ -283,7 +283,7 @@ public final class Frame {
       if (!line.showsPart(i, stampedNs())) {
         continue;
       }
-      Node part = line.messageParts[i];
+      ExprNode part = line.messageParts[i];
       switch (part.type) {
         case KEY, TEXT -> out.append(part.text(this, left));
         case INT -> out.append(part.number(this));

@@ -17,10 +17,10 @@ public final class Line {
   /** The target of {@code -> done}. */
   public static final int DONE = Transition.DONE;
 
-  final @Nullable Node guard;
+  final @Nullable ExprNode guard;
   final int[] assignedVariables;
-  final Node[] assignedValues;
-  final Node[] messageParts;
+  final ExprNode[] assignedValues;
+  final ExprNode[] messageParts;
   final @Nullable Timer enteredTimer;
   final boolean isTimer;
 
@@ -31,7 +31,7 @@ public final class Line {
   private final long durationNs;
 
   /** The value, if the line sets just one variable and that is a number. */
-  final @Nullable Node onlyNumber;
+  final @Nullable ExprNode onlyNumber;
 
   final int onlyVariable;
 
@@ -58,15 +58,15 @@ public final class Line {
     this.target = source.target();
     this.isTimer = source.triggers().isEmpty();
     this.enteredTimer = target >= 0 ? timers[target] : null;
-    this.guard = source.guard() == null ? null : Node.compile(source.guard(), event);
+    this.guard = source.guard() == null ? null : ExprNode.compile(source.guard(), event);
     this.assignedVariables = new int[source.assignments().size()];
-    this.assignedValues = new Node[assignedVariables.length];
+    this.assignedValues = new ExprNode[assignedVariables.length];
     for (int i = 0; i < assignedVariables.length; i++) {
       Transition.Assignment assignment = source.assignments().get(i);
-      Node value = Node.compile(assignment.value(), event);
+      ExprNode value = ExprNode.compile(assignment.value(), event);
       boolean widens = assignment.variable().type() == FieldType.DECIMAL;
       assignedVariables[i] = assignment.variable().index();
-      assignedValues[i] = widens ? Node.toDecimal(value) : value;
+      assignedValues[i] = widens ? ExprNode.toDecimal(value) : value;
     }
     this.sets = assignedVariables.length > 0;
     this.onlyNumber =
@@ -80,9 +80,9 @@ public final class Line {
             && Arrays.stream(assignedValues).noneMatch(value -> value.isText)
             && (enteredTimer == null || !enteredTimer.isComputed());
     this.isBare = isSimple && guard == null && !sets;
-    this.messageParts = new Node[parts.size()];
+    this.messageParts = new ExprNode[parts.size()];
     for (int i = 0; i < messageParts.length; i++) {
-      messageParts[i] = Node.compile(parts.get(i), event);
+      messageParts[i] = ExprNode.compile(parts.get(i), event);
     }
     this.fixedMessage =
         parts.size() == 1 && parts.getFirst() instanceof Expr.TextLiteral text

@@ -27,14 +27,14 @@ import java.util.stream.Stream;
  * that it had when it was replaced.
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
- * lacks is {@linkplain EventType#isDispensable dispensable} for as long as no rule uses it.
+ * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it.
  */
 final class Linker {
-  final List<EventType> types = new ArrayList<>();
-  final Map<String, List<EventType>> typesByName = new HashMap<>();
+  final List<RoutedType> types = new ArrayList<>();
+  final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
   /** By event, the type through which it reaches the rules that were applied last. */
-  final Map<String, EventType> inForce = new HashMap<>();
+  final Map<String, RoutedType> inForce = new HashMap<>();
 
   private final List<VersionHistory> versions = new ArrayList<>();
   private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
@@ -177,7 +177,7 @@ final class Linker {
       version.connect(event -> Objects.requireNonNull(inForce.get(event)), this::joined, timeNs);
     }
     for (VersionHistory version : draining) {
-      Map<String, EventType> present = version.presentTypes();
+      Map<String, RoutedType> present = version.presentTypes();
       version.connect(
           event ->
               typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
@@ -187,14 +187,14 @@ final class Linker {
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
-  private EventType joined(EventType own, List<EventSchema.Field> lookedUp) {
+  private RoutedType joined(RoutedType own, List<EventSchema.Field> lookedUp) {
     types.add(
-        new EventType(
+        new RoutedType(
             types.size(), own.declaration().followedBy(lookedUp), own.dispensableFields()));
     return types.getLast();
   }
 
-  private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
+  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
     Set<String> dispensable = new TreeSet<>();
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
@@ -205,13 +205,13 @@ final class Linker {
     if (!dispensable.isEmpty()) {
       users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name())));
     }
-    List<EventType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
-    for (EventType type : named) {
+    List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
+    for (RoutedType type : named) {
       if (type.declaration().equals(event) && type.dispensableFields().equals(dispensable)) {
         return type;
       }
     }
-    EventType type = new EventType(types.size(), event, dispensable);
+    RoutedType type = new RoutedType(types.size(), event, dispensable);
     types.add(type);
     named.add(type);
     return type;

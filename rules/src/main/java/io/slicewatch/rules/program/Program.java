@@ -23,9 +23,9 @@ public final class Program {
   private final List<AppliedRules> history;
   private final List<RuleVersion> rules;
   private final List<RuleVersion> stoppedEarly;
-  private final List<EventType> types;
-  private final Map<String, List<EventType>> typesByName;
-  private final Map<String, EventType> latestTypes;
+  private final List<RoutedType> types;
+  private final Map<String, List<RoutedType>> typesByName;
+  private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
 
   private Program(List<AppliedRules> history, long seed) {
@@ -91,26 +91,26 @@ public final class Program {
   }
 
   /** The types that files declare. In a program of one change, each is at its index. */
-  public List<EventType> declaredTypes() {
+  public List<RoutedType> declaredTypes() {
     return types.stream().filter(type -> typesNamed(type.name()).contains(type)).toList();
   }
 
   /** Every event type, by index, with the {@linkplain Route#joinedType joined} ones. */
-  public List<EventType> types() {
+  public List<RoutedType> types() {
     return types;
   }
 
-  public EventType type(int index) {
+  public RoutedType type(int index) {
     return types.get(index);
   }
 
   /** One event type for each declaration that this name has had, oldest first. */
-  public List<EventType> typesNamed(String name) {
+  public List<RoutedType> typesNamed(String name) {
     return typesByName.getOrDefault(name, List.of());
   }
 
   /** The type through which an event that {@link #latest} declares reaches those rules. */
-  public EventType latestType(String name) {
+  public RoutedType latestType(String name) {
     return Objects.requireNonNull(latestTypes.get(name), name);
   }
 

@@ -37,9 +37,9 @@ public final class Route {
 
   private final RuleVersion rule;
   private final int trigger;
-  private final EventType type;
-  private final EventType stepType;
-  private final @Nullable EventType joinedType;
+  private final RoutedType type;
+  private final RoutedType stepType;
+  private final @Nullable RoutedType joinedType;
   private final long fromNs;
   private final int mask;
   private final int level;
@@ -50,7 +50,7 @@ public final class Route {
   private final long untilNs;
   private volatile @Nullable Lines lines;
 
-  Route(RuleVersion rule, int trigger, EventType type, long fromNs, long untilNs) {
+  Route(RuleVersion rule, int trigger, RoutedType type, long fromNs, long untilNs) {
     Rule source = rule.written();
     Trigger named = source.triggers().get(trigger);
     this.rule = rule;
@@ -85,7 +85,7 @@ public final class Route {
 
   /** Makes an input. */
   Route(
-      RuleVersion rule, EventType type, @Nullable EventType joinedType, long fromNs, long untilNs) {
+      RuleVersion rule, RoutedType type, @Nullable RoutedType joinedType, long fromNs, long untilNs) {
     this.rule = rule;
     this.trigger = -1;
     this.type = type;
@@ -106,7 +106,7 @@ public final class Route {
   }
 
   /** For an input, the type as which the rule's steps get its events, unless they get none. */
-  public @Nullable EventType joinedType() {
+  public @Nullable RoutedType joinedType() {
     return joinedType;
   }
 
@@ -126,7 +126,7 @@ public final class Route {
     return known;
   }
 
-  private static Line[][] compile(RuleVersion rule, Trigger trigger, EventType type) {
+  private static Line[][] compile(RuleVersion rule, Trigger trigger, RoutedType type) {
     Line[][] table = new Line[rule.stateCount()][];
     TotalLimits limits = new TotalLimits(rule.rule());
     for (int state = 0; state < table.length; state++) {
@@ -179,12 +179,12 @@ public final class Route {
     return trigger;
   }
 
-  public EventType type() {
+  public RoutedType type() {
     return type;
   }
 
   /** The fields that lines are given: the event's own, and then those of any windows. */
-  public EventType stepType() {
+  public RoutedType stepType() {
     return stepType;
   }
 

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
@@ -122,9 +122,9 @@ public final class RuleVersion {
     return made;
   }
 
-  /** Does what {@link Handover#lingers} does, for a step at a time. */
+  /** Does what {@link HandoverSteps#lingers} does, for a step at a time. */
   public boolean lingers(long timeNs, String state, String event) {
-    Map.Entry<Long, Handover> handover = spliced().handovers.floorEntry(timeNs);
+    Map.Entry<Long, HandoverSteps> handover = spliced().handovers.floorEntry(timeNs);
     return handover != null && handover.getValue().lingers(state, event);
   }
 
@@ -245,7 +245,7 @@ public final class RuleVersion {
   }
 
   private boolean isChangedBy(Trigger trigger) {
-    return written.feedsWindow(trigger) || Handover.changes(written, trigger);
+    return written.feedsWindow(trigger) || HandoverSteps.changes(written, trigger);
   }
 
   public boolean hasWindowsOrLookups() {
@@ -267,7 +267,7 @@ public final class RuleVersion {
   }
 
   public int mostStates() {
-    return Lingering.mostStates(written());
+    return LingeringStates.mostStates(written());
   }
 
   public String stateName(int state) {

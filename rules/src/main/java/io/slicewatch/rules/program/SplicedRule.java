@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Rule;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -15,7 +15,7 @@ import java.util.TreeSet;
 final class SplicedRule {
   final Rule rule;
   final Timer[] timers;
-  final NavigableMap<Long, Handover> handovers = new TreeMap<>();
+  final NavigableMap<Long, HandoverSteps> handovers = new TreeMap<>();
 
   /** The times of the edits that change lines. */
   final NavigableSet<Long> editsNs;
@@ -28,15 +28,15 @@ final class SplicedRule {
     Rule last = texts.lastEntry().getValue();
     NavigableMap<Long, VersionHistory> successors = history.successors.headMap(nextEditNs, false);
     successors.forEach((timeNs, next) ->
-        Handover.add(
+        HandoverSteps.add(
             handovers,
             timeNs,
             last,
             next.texts.firstEntry().getValue(),
             !next.pastGapTypes.isEmpty()));
     Rule widened =
-        handovers.values().stream().anyMatch(Handover::addsStates)
-            ? Lingering.addTo(
+        handovers.values().stream().anyMatch(HandoverSteps::addsStates)
+            ? LingeringStates.addTo(
                 last, successors.firstEntry().getValue().texts.firstEntry().getValue())
             : last;
     this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);

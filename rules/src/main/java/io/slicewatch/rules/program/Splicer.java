@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.Handover;
-import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
@@ -105,14 +105,14 @@ final class Splicer {
   }
 
   /**
-   * Makes a rule that has been replaced forget the instances that it {@linkplain Handover hands
+   * Makes a rule that has been replaced forget the instances that it {@linkplain HandoverSteps hands
    * over}, and follow those that linger.
    *
-   * @param last the last of the texts that were joined into the rule, with any {@link Lingering}
+   * @param last the last of the texts that were joined into the rule, with any {@link LingeringStates}
    *     states
    * @param handovers by the time from which each holds
    */
-  static Rule replaced(Rule rule, Rule last, NavigableMap<Long, Handover> handovers) {
+  static Rule replaced(Rule rule, Rule last, NavigableMap<Long, HandoverSteps> handovers) {
     List<State> states = new ArrayList<>();
     for (State written : last.states()) {
       int index = states.size();
@@ -128,11 +128,11 @@ final class Splicer {
       int state,
       List<Transition> joined,
       List<Transition> written,
-      NavigableMap<Long, Handover> handovers) {
+      NavigableMap<Long, HandoverSteps> handovers) {
     List<Transition> lines = new ArrayList<>();
     for (int i = 0; i < joined.size(); i++) {
       NavigableMap<Long, Map<Transition, List<Trigger>>> periods = new TreeMap<>();
-      for (Map.Entry<Long, Handover> each : handovers.entrySet()) {
+      for (Map.Entry<Long, HandoverSteps> each : handovers.entrySet()) {
         Map<Transition, List<Trigger>> fates = fates(state, written.get(i), each.getValue());
         if (periods.isEmpty() || !periods.lastEntry().getValue().equals(fates)) {
           periods.put(each.getKey(), fates);
@@ -148,7 +148,7 @@ final class Splicer {
 
   /** The other lines that a line becomes, each with its triggers, which for a timer's are none. */
   private static Map<Transition, List<Trigger>> fates(
-      int state, Transition line, Handover handover) {
+      int state, Transition line, HandoverSteps handover) {
     Map<Transition, List<Trigger>> fates = new LinkedHashMap<>();
     if (line.triggers().isEmpty()) {
       fates.put(handover.asTaken(state, line, null), List.of());

@@ -15,13 +15,13 @@ public final class Timer {
   private static final EventSchema NO_FIELDS = new EventSchema("", List.of());
 
   private final long durationNs;
-  private final @Nullable Node computed;
+  private final @Nullable ExprNode computed;
   private final Line[] lines;
 
   private Timer(State state) {
     this.durationNs = state.deadline() instanceof Deadline.After after ? after.durationNs() : 0;
     this.computed =
-        state.deadline() instanceof Deadline.At at ? Node.compile(at.timeNs(), NO_FIELDS) : null;
+        state.deadline() instanceof Deadline.At at ? ExprNode.compile(at.timeNs(), NO_FIELDS) : null;
     this.lines = new Line[state.after().size()];
   }
 

@@ -74,7 +74,7 @@ final class TotalLimits {
     if (lines.stream().allMatch(on -> on.target() == Line.STAY && on.assignments().isEmpty())
         && lines.stream().anyMatch(this::dividesByTotal)) {
       // No size keeps a divisor from passing 0. A step that changes its instance is replayed.
-      return new ValueLimit(Node.compile(new Expr.IntLiteral(0), event), 0, false, 1, null);
+      return new ValueLimit(ExprNode.compile(new Expr.IntLiteral(0), event), 0, false, 1, null);
     }
     ValueLimit first = null;
     for (List<Limit> limits : byValue.values()) {
@@ -83,7 +83,7 @@ final class TotalLimits {
       double least = limits.stream().mapToDouble(Limit::size).min().orElseThrow();
       first =
           new ValueLimit(
-              Node.compile(value, event),
+              ExprNode.compile(value, event),
               isDecimal ? least * MILLION : least,
               limits.stream().anyMatch(Limit::isAmount),
               isDecimal ? Math.powExact(10L, Values.DECIMAL_PLACES - places) : 1,

@@ -64,7 +64,7 @@ public final class Variables {
   }
 
   public boolean isText(int variable) {
-    return Node.isText(types[variable]);
+    return ExprNode.isText(types[variable]);
   }
 
   public long initialNumber(int variable) {

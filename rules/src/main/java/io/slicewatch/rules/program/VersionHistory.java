@@ -23,11 +23,11 @@ final class VersionHistory {
   /** The declaration through which a trigger's events arrive, from a time and before another. */
   static final class Connection {
     final int trigger;
-    final EventType type;
+    final RoutedType type;
     final long fromNs;
     long untilNs = Long.MAX_VALUE;
 
-    Connection(int trigger, EventType type, long fromNs) {
+    Connection(int trigger, RoutedType type, long fromNs) {
       this.trigger = trigger;
       this.type = type;
       this.fromNs = fromNs;
@@ -36,12 +36,12 @@ final class VersionHistory {
 
   /** The same for one event of a rule with look-ups. See {@link Route#isInput}. */
   static final class Input {
-    final EventType type;
-    final @Nullable EventType joined;
+    final RoutedType type;
+    final @Nullable RoutedType joined;
     final long fromNs;
     long untilNs = Long.MAX_VALUE;
 
-    Input(EventType type, @Nullable EventType joined, long fromNs) {
+    Input(RoutedType type, @Nullable RoutedType joined, long fromNs) {
       this.type = type;
       this.joined = joined;
       this.fromNs = fromNs;
@@ -115,11 +115,11 @@ final class VersionHistory {
    * @param joiner makes a type that has some looked-up fields after those of a declared one
    */
   void connect(
-      Function<String, EventType> typeOf,
-      BiFunction<EventType, List<Field>, EventType> joiner,
+      Function<String, RoutedType> typeOf,
+      BiFunction<RoutedType, List<Field>, RoutedType> joiner,
       long timeNs) {
     for (String event : latest.lookups().isEmpty() ? List.<String>of() : latest.eventNames()) {
-      EventType type = typeOf.apply(event);
+      RoutedType type = typeOf.apply(event);
       Input open = openInputs.get(event);
       if (open == null || open.type.index() != type.index()) {
         boolean takesSteps = triggers().stream().anyMatch(each -> each.event().equals(event));
@@ -144,7 +144,7 @@ final class VersionHistory {
     }
   }
 
-  private void connect(int trigger, EventType type, long timeNs) {
+  private void connect(int trigger, RoutedType type, long timeNs) {
     Connection next = new Connection(trigger, type, timeNs);
     if (trigger == openByTrigger.size()) {
       openByTrigger.add(next);
@@ -156,8 +156,8 @@ final class VersionHistory {
   }
 
   /** By event, the declared type through which it arrives now. */
-  Map<String, EventType> presentTypes() {
-    Map<String, EventType> present = new HashMap<>();
+  Map<String, RoutedType> presentTypes() {
+    Map<String, RoutedType> present = new HashMap<>();
     openByTrigger.forEach(open -> present.put(open.type.name(), open.type));
     openInputs.forEach((event, open) -> present.put(event, open.type));
     return present;

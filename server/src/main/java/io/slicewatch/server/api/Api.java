@@ -3,7 +3,7 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public final class Api {
   private Api() {}
 
-  public static List<Route> routes(ClusterAccess cluster) {
+  public static List<HttpRoute> routes(ClusterAccess cluster) {
     EventRoutes events = new EventRoutes(cluster);
     return Stream.of(
             new StatusRoutes(cluster).routes(),
@@ -31,7 +31,7 @@ public final class Api {
             new InstanceRoutes(cluster).routes(),
             new MachineRoutes(cluster).routes(),
             new MetricRoutes(cluster).routes(),
-            List.of(Route.open("/v1/openapi.json", _ -> description())),
+            List.of(HttpRoute.open("/v1/openapi.json", _ -> description())),
             new SourceRoutes(cluster).routes(),
             new NodeRoutes(cluster).routes(),
             new TokenRoutes(cluster).routes())

@@ -2,8 +2,8 @@ package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a route asks the cluster's actors. Its calls block, and fail with a 503. */
 public final class ClusterAccess {
-  private static final Duration AGENT_PATIENCE = Duration.ofSeconds(Request.PATIENCE_SECONDS + 2);
+  private static final Duration AGENT_PATIENCE = Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS + 2);
   private static final Duration VIEW_PATIENCE = Duration.ofSeconds(5);
   private static final Duration PRIMARY_PATIENCE = Duration.ofSeconds(8);
   private static final int MAX_NODES_NAMED = 8;
@@ -36,7 +36,7 @@ public final class ClusterAccess {
 
   private static final long RECENT_NS = 10_000_000;
 
-  private record DatedView(Reply.NodeView view, long askedNs) {}
+  private record DatedView(OperatorReply.NodeView view, long askedNs) {}
 
   private final NodeRuntime runtime;
   private final RecentAnswer<StatusReport> status =
@@ -80,12 +80,12 @@ public final class ClusterAccess {
     return runtime.peers().clusterId();
   }
 
-  public Reply.NodeView view() {
-    Message view = await(ask(Address.agent(node()), new Request.GetView(), VIEW_PATIENCE));
+  public OperatorReply.NodeView view() {
+    Message view = await(ask(Address.agent(node()), new OperatorRequest.GetView(), VIEW_PATIENCE));
     if (view == null) {
       throw HttpFailure.unavailable("this node is too busy to answer");
     }
-    return (Reply.NodeView) view;
+    return (OperatorReply.NodeView) view;
   }
 
   /**
@@ -97,7 +97,7 @@ public final class ClusterAccess {
       String notReady = view().notReady();
       if (System.nanoTime() - startedNs > PostDesk.START_PATIENCE.toNanos()
           || notReady == null
-          || notReady.equals(Reply.NodeView.DRAINED)) {
+          || notReady.equals(OperatorReply.NodeView.DRAINED)) {
         isStarting = false;
       } else {
         LockSupport.parkNanos(MAP_CHECK.toNanos());
@@ -109,17 +109,17 @@ public final class ClusterAccess {
    * The view of a node that has not been drained. No lane hears of the posts that a drained one
    * turns away, so their clients must not be kept waiting.
    */
-  public Reply.NodeView memberView() {
-    Reply.NodeView view = view();
-    if (Reply.NodeView.DRAINED.equals(view.notReady())) {
-      throw HttpFailure.elsewhere(Reply.NodeView.DRAINED);
+  public OperatorReply.NodeView memberView() {
+    OperatorReply.NodeView view = view();
+    if (OperatorReply.NodeView.DRAINED.equals(view.notReady())) {
+      throw HttpFailure.elsewhere(OperatorReply.NodeView.DRAINED);
     }
     return view;
   }
 
   /** The same, of one that thinks that events can be accepted. Lanes may hear of no other. */
-  public Reply.NodeView readyView() {
-    Reply.NodeView view = memberView();
+  public OperatorReply.NodeView readyView() {
+    OperatorReply.NodeView view = memberView();
     if (view.notReady() != null) {
       throw HttpFailure.elsewhere("this node is not ready: " + view.notReady());
     }
@@ -127,7 +127,7 @@ public final class ClusterAccess {
   }
 
   /** The same, but perhaps some milliseconds old, so that a stream of posts seldom asks for it. */
-  Reply.NodeView recentReadyView() {
+  OperatorReply.NodeView recentReadyView() {
     long nowNs = System.nanoTime();
     DatedView last = lastReadyView;
     if (last == null || nowNs - last.askedNs > RECENT_NS || !isOfNewestMap(last.view)) {
@@ -137,13 +137,13 @@ public final class ClusterAccess {
     return last.view;
   }
 
-  private boolean isOfNewestMap(Reply.NodeView view) {
+  private boolean isOfNewestMap(OperatorReply.NodeView view) {
     return view.map() != null && view.map().version() >= map().version();
   }
 
   /** The view of a node that knows the rules. One that is starting would seem to have none. */
-  Reply.NodeView viewWithRules() {
-    Reply.NodeView view = view();
+  OperatorReply.NodeView viewWithRules() {
+    OperatorReply.NodeView view = view();
     if (view.services() == null) {
       throw HttpFailure.unavailable("this node does not know the rules yet: " + view.notReady());
     }
@@ -154,7 +154,7 @@ public final class ClusterAccess {
   public ClusterMap map() {
     ClusterMap map = maps.get();
     if (map == null) {
-      Reply.NodeView view = view();
+      OperatorReply.NodeView view = view();
       map = view.map();
       if (map == null) {
         throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
@@ -165,7 +165,7 @@ public final class ClusterAccess {
 
   /** A map with all that the controller had decided when this was called. */
   public ClusterMap newestMap() {
-    control(new Request.CatchUp(), Reply.Done.class);
+    control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     return Objects.requireNonNullElseGet(view().map(), this::map);
   }
 
@@ -193,10 +193,10 @@ public final class ClusterAccess {
   }
 
   /** Has the controller carry out a request. */
-  public <T extends Reply> T control(Request request, Class<T> replyType) {
+  public <T extends OperatorReply> T control(OperatorRequest request, Class<T> replyType) {
     return switch (await(ask(Address.agent(node()), request, AGENT_PATIENCE))) {
       case null -> throw HttpFailure.unavailable("the controller did not answer");
-      case Reply.Refused refused ->
+      case OperatorReply.Refused refused ->
           throw new HttpFailure(refused.retry() ? 503 : 400, refused.message());
       case Message reply -> replyType.cast(reply);
     };

@@ -4,7 +4,7 @@ import static java.util.Comparator.comparingInt;
 
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.traces.TypeReading;
@@ -168,13 +168,13 @@ final class DeclarationHistory {
   private Choices choose(Stretch stretch) {
     Choices chosen = new Choices(new LinkedHashMap<>(), new ArrayList<>());
     for (EventDeclaration event : stretch.declared.sequencedValues().reversed()) {
-      List<EventType> running =
+      List<RoutedType> running =
           program.typesNamed(event.name()).stream()
               .filter(type -> Arrays.stream(type.routes()).anyMatch(stretch.runs))
               .toList();
       if (stretch.listed.contains(event.name()) || !running.isEmpty()) {
         List<EventDeclaration> wantedBy =
-            Stream.concat(Stream.of(event), running.stream().map(EventType::declaration))
+            Stream.concat(Stream.of(event), running.stream().map(RoutedType::declaration))
                 .map(spelt)
                 .distinct()
                 .toList();
@@ -201,9 +201,9 @@ final class DeclarationHistory {
     return tries.getFirst().wantedBy.getFirst().condition() != null;
   }
 
-  private List<EventDeclaration> tries(EventDeclaration event, List<EventType> running) {
+  private List<EventDeclaration> tries(EventDeclaration event, List<RoutedType> running) {
     EventDeclaration required = required(event, running);
-    List<EventDeclaration> wholes = running.stream().map(EventType::declaration).toList();
+    List<EventDeclaration> wholes = running.stream().map(RoutedType::declaration).toList();
     List<EventDeclaration> needs = running.stream().map(DeclarationHistory::required).toList();
     List<EventDeclaration> tries =
         new ArrayList<>(
@@ -247,8 +247,8 @@ final class DeclarationHistory {
   }
 
   /** The fields that the files of the time do not let a source leave out. */
-  private EventDeclaration required(EventDeclaration event, List<EventType> running) {
-    EventType latest = program.latestType(event.name());
+  private EventDeclaration required(EventDeclaration event, List<RoutedType> running) {
+    RoutedType latest = program.latestType(event.name());
     if (latest.declaration().equals(event)) {
       return required(latest);
     }
@@ -259,7 +259,7 @@ final class DeclarationHistory {
         .orElse(event);
   }
 
-  private static EventDeclaration required(EventType type) {
+  private static EventDeclaration required(RoutedType type) {
     return type.declaration().without(type.dispensableFields());
   }
 

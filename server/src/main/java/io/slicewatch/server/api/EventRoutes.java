@@ -3,7 +3,7 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Change;
@@ -14,7 +14,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceOptions;
@@ -84,8 +84,8 @@ final class EventRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
-    return List.of(new Route("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
+  List<HttpRoute> routes() {
+    return List.of(new HttpRoute("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
   }
 
   private Answer post(Call call) {
@@ -257,7 +257,7 @@ final class EventRoutes {
         new TreeMap<>(taken.refused())
             .entrySet().stream()
                 .map(refusal ->
-                    new Refusal(events.lineOf(refusal.getKey()), Words.of(refusal.getValue())))
+                    new Refusal(events.lineOf(refusal.getKey()), AnswerText.of(refusal.getValue())))
                 .toList();
     String error = null;
     if (!refused.isEmpty()) {
@@ -278,7 +278,7 @@ final class EventRoutes {
             events.lost(),
             refused.isEmpty() ? null : refused,
             nextSequence,
-            Words.time(taken.tag().timeNs()),
+            AnswerText.time(taken.tag().timeNs()),
             Tags.format(taken.tag())));
   }
 
@@ -304,7 +304,7 @@ final class EventRoutes {
   private Readings readings(int leastChange) {
     long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
     while (true) {
-      Reply.NodeView view = cluster.recentReadyView();
+      OperatorReply.NodeView view = cluster.recentReadyView();
       ClusterClock clock = requireNonNull(view.services()).clock();
       Readings newest = newestReadings(view);
       boolean isBehind = newest.change() < leastChange;
@@ -321,7 +321,7 @@ final class EventRoutes {
     }
   }
 
-  private Readings newestReadings(Reply.NodeView view) {
+  private Readings newestReadings(OperatorReply.NodeView view) {
     ClusterMap map = requireNonNull(view.map());
     NodeServices services = requireNonNull(view.services());
     Change change = map.changes().getLast();

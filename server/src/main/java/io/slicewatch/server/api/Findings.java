@@ -13,7 +13,7 @@ public record Findings(@Nullable Integer leader, List<Trouble> troubles) {
   public static Findings of(ClusterAccess cluster) {
     StatusReport status = cluster.status();
     List<Trouble> troubles = new ArrayList<>();
-    for (Waits.Wait wait : status.waits()) {
+    for (StatusWaits.Wait wait : status.waits()) {
       String rules =
           wait.rules().isEmpty() ? "" : ", and holds up " + String.join(", ", wait.rules());
       troubles.add(Trouble.of(wait.reason() + rules, wait.command()));

@@ -106,9 +106,9 @@ final class GapList {
         sources.stream().allMatch(source -> source.state() == LaneStatus.State.DISMISSED)
             ? "dismissed"
             : "open",
-        Words.of(Gap.Reason.SILENT),
+        AnswerText.of(Gap.Reason.SILENT),
         sources.stream().map(LaneStatus.SourceStatus::name).sorted().toList(),
-        Words.time(mentions == null ? sources.getFirst().promiseNs() : mentions.gap.fromNs()),
+        AnswerText.time(mentions == null ? sources.getFirst().promiseNs() : mentions.gap.fromNs()),
         null,
         rules.using(
             sources.stream().flatMap(source -> source.types().stream()).distinct().toList()),

@@ -12,7 +12,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,8 +76,8 @@ final class InstanceRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
-    return List.of(Route.read("/v1/instances", this::find));
+  List<HttpRoute> routes() {
+    return List.of(HttpRoute.read("/v1/instances", this::find));
   }
 
   private Answer find(Call call) {
@@ -127,7 +127,7 @@ final class InstanceRoutes {
             rule,
             found.values().stream().limit(limit).toList(),
             more || found.size() > limit,
-            Words.time(asOfNs),
+            AnswerText.time(asOfNs),
             !gaps.isEmpty(),
             describe(gaps),
             parameters.stream().filter(name -> !binding.containsKey(name)).toList()));
@@ -171,9 +171,9 @@ final class InstanceRoutes {
         instance.oldText() ? true : null,
         instance.state(),
         instance.variables(),
-        Words.time(instance.deadlineNs()),
+        AnswerText.time(instance.deadlineNs()),
         instance.overflowed(),
-        Words.time(instance.asOfNs()),
+        AnswerText.time(instance.asOfNs()),
         instance.evidence().stream().map(InstanceRoutes::describe).toList(),
         !instance.gaps().isEmpty(),
         describe(instance.gaps()));
@@ -185,14 +185,14 @@ final class InstanceRoutes {
             new Gap(
                 gap.id(),
                 gap.source(),
-                Words.time(gap.fromNs()),
-                Words.time(gap.untilNs()),
+                AnswerText.time(gap.fromNs()),
+                AnswerText.time(gap.untilNs()),
                 gap.cause()))
         .toList();
   }
 
   private static Step describe(Inspection.Step step) {
-    String time = Words.time(step.timeNs());
+    String time = AnswerText.time(step.timeNs());
     return step.event().isEmpty()
         ? new Step(time, null, null, true, step.from(), step.to())
         : new Step(time, step.event(), step.source(), null, step.from(), step.to());

@@ -16,7 +16,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,10 +42,10 @@ final class KeptEventRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        new Route("GET", "/v1/kept-events", Role.TEAM, 0, _ -> list()),
-        Route.team("/v1/kept-events/read", this::read).reservingItself());
+        new HttpRoute("GET", "/v1/kept-events", Role.TEAM, 0, _ -> list()),
+        HttpRoute.team("/v1/kept-events/read", this::read).reservingItself());
   }
 
   private Answer list() {

@@ -9,7 +9,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,8 @@ final class MachineRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
-    return List.of(Route.read("/v1/machine", this::describe));
+  List<HttpRoute> routes() {
+    return List.of(HttpRoute.read("/v1/machine", this::describe));
   }
 
   private Answer describe(Call call) {

@@ -9,7 +9,7 @@ import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.server.api.MetricFamilies.Samples;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -32,8 +32,8 @@ final class MetricRoutes {
     this.verdicts = new VerdictCounts(cluster);
   }
 
-  List<Route> routes() {
-    return List.of(Route.read("/metrics", _ -> scrape()));
+  List<HttpRoute> routes() {
+    return List.of(HttpRoute.read("/metrics", _ -> scrape()));
   }
 
   private Answer scrape() {
@@ -79,7 +79,7 @@ final class MetricRoutes {
         "1 if this node can reach the controller's leader.",
         Samples.of(led ? 1 : 0));
     Samples waits = new Samples().add(0, "needs", "time").add(0, "needs", "operator");
-    Waits.ofControllerAndLogs(survey)
+    StatusWaits.ofControllerAndLogs(survey)
         .forEach(wait -> waits.add(1, "needs", wait.command() == null ? "time" : "operator"));
     out.gauge("waits", "Waits for nodes and missing copies that status lists.", waits);
     if (controller != null && led) {
@@ -155,13 +155,13 @@ final class MetricRoutes {
     for (LaneStatus lane : lanes) {
       for (LaneStatus.Pressure cause : EnumSet.complementOf(EnumSet.of(LaneStatus.Pressure.NONE))) {
         pressure.add(
-            lane.pressure() == cause ? 1 : 0, "lane", "" + lane.lane(), "cause", Words.of(cause));
+            lane.pressure() == cause ? 1 : 0, "lane", "" + lane.lane(), "cause", AnswerText.of(cause));
       }
       for (LaneStatus.State state : EnumSet.complementOf(EnumSet.of(LaneStatus.State.ON_TIME))) {
         sources.add(
             (double) lane.sources().stream().filter(source -> source.state() == state).count(),
             "state",
-            Words.of(state));
+            AnswerText.of(state));
       }
     }
     out.gauge("backpressure", "1 while a lane refuses its newest events for this cause.", pressure);
@@ -234,7 +234,7 @@ final class MetricRoutes {
           shard == null || !(copy.live() || copy.founding())
               ? List.<ShardStatus.RuleStatus>of()
               : shard.rules()) {
-        Long lagMs = Words.lagMs(survey.nowNs(), rule.cutNs());
+        Long lagMs = AnswerText.lagMs(survey.nowNs(), rule.cutNs());
         lag.raiseTo(lagMs == null ? 0 : lagMs / 1000.0, "rule", rule.rule());
         steps.add(rule.stepsPerSecond(), "rule", rule.rule());
         suspended.add(0, "rule", rule.rule());

@@ -2,15 +2,15 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -48,9 +48,9 @@ final class MuteRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.team("/v1/rules/mute", this::start), Route.team("/v1/rules/unmute", this::end));
+        HttpRoute.team("/v1/rules/mute", this::start), HttpRoute.team("/v1/rules/unmute", this::end));
   }
 
   static Stream<Shown> lasting(Settings settings, long nowNs) {
@@ -58,7 +58,7 @@ final class MuteRoutes {
         .filter(mute -> mute.untilNs() > nowNs)
         .map(mute ->
             new Shown(
-                mute.rule(), mute.key(), Words.time(mute.untilNs()), mute.by(), mute.reason()));
+                mute.rule(), mute.key(), AnswerText.time(mute.untilNs()), mute.by(), mute.reason()));
   }
 
   private Answer start(Call call) {
@@ -92,7 +92,7 @@ final class MuteRoutes {
         Map.of(
             "message",
             "Muted %s until %s. Its verdicts are still stored."
-                .formatted(describe(rule, key), Words.time(untilNs))));
+                .formatted(describe(rule, key), AnswerText.time(untilNs))));
   }
 
   private Answer end(Call call) {
@@ -139,7 +139,7 @@ final class MuteRoutes {
     int left = own.size();
     for (Mute mute : own) {
       if (mute.untilNs() <= nowNs - (left < MOST_A_TEAM ? KEPT_AFTER_ITS_END.toNanos() : 0)) {
-        cluster.control(new Request.SetValue(mute.settingsKey(), null), Reply.Done.class);
+        cluster.control(new OperatorRequest.SetValue(mute.settingsKey(), null), OperatorReply.Done.class);
         left--;
       }
     }
@@ -150,8 +150,8 @@ final class MuteRoutes {
 
   private void store(Mute mute) {
     cluster.control(
-        new Request.SetValue(mute.settingsKey(), Answer.JSON.writeValueAsString(mute)),
-        Reply.Done.class);
+        new OperatorRequest.SetValue(mute.settingsKey(), Answer.JSON.writeValueAsString(mute)),
+        OperatorReply.Done.class);
   }
 
   private long nowNs() {

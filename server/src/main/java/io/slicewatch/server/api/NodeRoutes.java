@@ -1,13 +1,13 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,17 +41,17 @@ final class NodeRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
-        Route.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
-        Route.read(
+        HttpRoute.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
+        HttpRoute.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
+        HttpRoute.read(
             "/v1/nodes/can-stop",
             call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
-        Route.admin("/v1/upgrade/finalize", _ -> carryOut(new Request.FinalizeUpgrade())),
-        Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
-        Route.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
-        Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
+        HttpRoute.admin("/v1/upgrade/finalize", _ -> carryOut(new OperatorRequest.FinalizeUpgrade())),
+        HttpRoute.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
+        HttpRoute.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
+        HttpRoute.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
 
   private Answer join(Join join) {
@@ -62,7 +62,7 @@ final class NodeRoutes {
         || join.memoryBytes() < 1) {
       throw HttpFailure.badRequest("a node needs an endpoint as HOST:PORT, cores and memory_bytes");
     }
-    if (join.cluster() != null && !join.cluster().equals(Words.hex(cluster.clusterId()))) {
+    if (join.cluster() != null && !join.cluster().equals(AnswerText.hex(cluster.clusterId()))) {
       throw HttpFailure.badRequest(
           "the joining node's state folder holds files of another cluster. Move it away, and start again");
     }
@@ -74,11 +74,11 @@ final class NodeRoutes {
     if (unsupported != null) {
       throw HttpFailure.badRequest(unsupported);
     }
-    Request request =
-        new Request.Join(
+    OperatorRequest request =
+        new OperatorRequest.Join(
             endpoint, Call.required(join.machine(), "machine"), join.cores(), join.memoryBytes());
-    Reply.Joined joined = cluster.control(request, Reply.Joined.class);
-    return Answer.json(new Joined(Words.hex(joined.clusterId()), joined.node(), joined.seeds()));
+    OperatorReply.Joined joined = cluster.control(request, OperatorReply.Joined.class);
+    return Answer.json(new Joined(AnswerText.hex(joined.clusterId()), joined.node(), joined.seeds()));
   }
 
   private Answer drain(Drain drain) {
@@ -89,7 +89,7 @@ final class NodeRoutes {
     if (drain.node() != null || nodes.isEmpty()) {
       nodes.add(Call.required(drain.node(), "node"));
     }
-    return carryOut(new Request.Drain(nodes, drain.cancel()));
+    return carryOut(new OperatorRequest.Drain(nodes, drain.cancel()));
   }
 
   private Answer canStop(int node) {
@@ -102,7 +102,7 @@ final class NodeRoutes {
 
   private Answer override(Gone gone) {
     refuseBesideOtherRelease();
-    return carryOut(new Request.OverrideVoters(Call.required(gone.nodes(), "nodes")));
+    return carryOut(new OperatorRequest.OverrideVoters(Call.required(gone.nodes(), "nodes")));
   }
 
   private Answer giveUp(Gone gone) {
@@ -112,22 +112,22 @@ final class NodeRoutes {
     if (nodes.isEmpty()) {
       throw HttpFailure.badRequest("name the nodes whose disks are gone");
     }
-    return carryOut(new Request.GiveUpDisks(nodes));
+    return carryOut(new OperatorRequest.GiveUpDisks(nodes));
   }
 
   private Answer vouch(Vouch vouch) {
     refuseBesideOtherRelease();
-    return carryOut(new Request.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
+    return carryOut(new OperatorRequest.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
   }
 
   /** These would take running nodes for lost. */
   private void refuseBesideOtherRelease() {
     if (cluster.hearsOtherRelease()) {
-      throw HttpFailure.badRequest("nothing was changed: " + Waits.OTHER_RELEASE);
+      throw HttpFailure.badRequest("nothing was changed: " + StatusWaits.OTHER_RELEASE);
     }
   }
 
-  private Answer carryOut(Request request) {
-    return Answer.json(cluster.control(request, Reply.Done.class));
+  private Answer carryOut(OperatorRequest request) {
+    return Answer.json(cluster.control(request, OperatorReply.Done.class));
   }
 }

@@ -75,7 +75,7 @@ record PostOptions(
     boolean closes = close.equals("true");
     boolean pauses = close.equals("pause");
     long promiseNs =
-        Objects.requireNonNullElse(Words.timeOf(call, "promise"), pauses ? 0 : Post.ABSENT);
+        Objects.requireNonNullElse(AnswerText.timeOf(call, "promise"), pauses ? 0 : Post.ABSENT);
     boolean ownTimes = closes || promiseNs != Post.ABSENT;
     // With on_arrival nothing waits for the post, and no delay makes a gap. It is off because a
     // delay could then make a false violation. Use it when the events really do happen as the

@@ -9,7 +9,7 @@ import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -39,10 +39,10 @@ final class RelayRoutes {
     this.events = events;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        new Route("POST", "/v1/relay", Role.EMIT, RelayBatch.MAX_BYTES, this::relay),
-        new Route("GET", "/v1/time", Role.EMIT, 0, _ -> time()));
+        new HttpRoute("POST", "/v1/relay", Role.EMIT, RelayBatch.MAX_BYTES, this::relay),
+        new HttpRoute("GET", "/v1/time", Role.EMIT, 0, _ -> time()));
   }
 
   private ClusterClock clock() {

@@ -4,15 +4,15 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +49,10 @@ final class RetentionRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/retention", _ -> report()),
-        Route.admin("/v1/retention", call -> change(call.json(Change.class))));
+        HttpRoute.read("/v1/retention", _ -> report()),
+        HttpRoute.admin("/v1/retention", call -> change(call.json(Change.class))));
   }
 
   private Answer report() {
@@ -120,6 +120,6 @@ final class RetentionRoutes {
   }
 
   private void set(String key, @Nullable String value) {
-    cluster.control(new Request.SetValue(key, value), Reply.Done.class);
+    cluster.control(new OperatorRequest.SetValue(key, value), OperatorReply.Done.class);
   }
 }

@@ -8,7 +8,7 @@ import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -53,9 +53,9 @@ final class RuleListRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/rules/list", this::list), Route.read("/v1/rules/history", this::history));
+        HttpRoute.read("/v1/rules/list", this::list), HttpRoute.read("/v1/rules/history", this::history));
   }
 
   private Answer list(Call call) {
@@ -103,7 +103,7 @@ final class RuleListRoutes {
   /** Gives null for another team's change, and for one that only adds lanes or tidies up. */
   private static @Nullable ListedChange describe(Change before, Change change, TeamScope scope) {
     List<String> stopped = suspendedOnlyIn(change, before, scope);
-    String effective = Words.time(change.effectiveNs());
+    String effective = AnswerText.time(change.effectiveNs());
     Revision revision = change.revision();
     if (revision != null) {
       List<String> files =

@@ -1,7 +1,7 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.FileHistory;
@@ -11,7 +11,7 @@ import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
@@ -56,12 +56,12 @@ final class RuleRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/rules", this::files),
-        Route.team("/v1/rules/suspend", call -> suspend(call, false)),
-        Route.team("/v1/rules/resume", call -> suspend(call, true)),
-        new Route("PUT", "/v1/rules", Role.TEAM, 2 * RuleFile.MAX_BYTES, this::apply));
+        HttpRoute.read("/v1/rules", this::files),
+        HttpRoute.team("/v1/rules/suspend", call -> suspend(call, false)),
+        HttpRoute.team("/v1/rules/resume", call -> suspend(call, true)),
+        new HttpRoute("PUT", "/v1/rules", Role.TEAM, 2 * RuleFile.MAX_BYTES, this::apply));
   }
 
   /** The files in force are those of all teams, since one team's use another's events. */
@@ -95,7 +95,7 @@ final class RuleRoutes {
             .map(name -> scope.own(Call.required(name, "rules")))
             .toList();
     // A node whose map is behind might not know of a rule that has just been applied.
-    cluster.control(new Request.CatchUp(), Reply.Done.class);
+    cluster.control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     RuleSet rules = RulesInForce.ruleSetOf(cluster.view());
     if (names.isEmpty()) {
       throw HttpFailure.badRequest("rules must name at least one rule");
@@ -106,10 +106,10 @@ final class RuleRoutes {
       }
     }
     return Answer.json(
-        cluster.control(new Request.SuspendRules(names, resume, scope.author()), Reply.Done.class));
+        cluster.control(new OperatorRequest.SuspendRules(names, resume, scope.author()), OperatorReply.Done.class));
   }
 
-  private Request.ApplyRules requestFor(Apply apply, TeamScope scope) {
+  private OperatorRequest.ApplyRules requestFor(Apply apply, TeamScope scope) {
     Integer rollbackTo = apply.rollbackTo();
     if (rollbackTo != null && (apply.files() != null || apply.remove() != null)) {
       throw HttpFailure.badRequest("rollback_to goes with neither files nor remove");
@@ -131,20 +131,20 @@ final class RuleRoutes {
             .map(name -> scope.ownFile(Call.required(name, "remove")))
             .toList();
     boolean prune = apply.prune() || rollbackTo != null;
-    return new Request.ApplyRules(
+    return new OperatorRequest.ApplyRules(
         files, remove, prune, apply.fresh(), apply.dryRun(), apply.ifChange(), scope.author());
   }
 
   private Answer apply(Call call) {
     Apply apply = call.json(Apply.class);
     TeamScope scope = TeamScope.toChange(call, cluster);
-    Reply.Applied applied = cluster.control(requestFor(apply, scope), Reply.Applied.class);
+    OperatorReply.Applied applied = cluster.control(requestFor(apply, scope), OperatorReply.Applied.class);
     List<Outcome> outcomes =
         applied.rules().stream()
             .filter(rule -> scope.includes(rule.rule()))
-            .map(rule -> new Outcome(rule.rule(), Words.of(rule.kind()), rule.pastIsGap()))
+            .map(rule -> new Outcome(rule.rule(), AnswerText.of(rule.kind()), rule.pastIsGap()))
             .toList();
-    String effective = apply.dryRun() ? null : Words.time(applied.effectiveNs());
+    String effective = apply.dryRun() ? null : AnswerText.time(applied.effectiveNs());
     return Answer.json(
         new Applied(
             applied.change(),

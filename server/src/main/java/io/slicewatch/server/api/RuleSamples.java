@@ -126,7 +126,7 @@ public final class RuleSamples {
     Map<String, Long> cutsNs = new HashMap<>();
     shard.rules().forEach(rule -> cutsNs.merge(rule.rule(), rule.cutNs(), Math::min));
     sample.rules.forEach((name, i) -> {
-      Long lagMs = Words.lagMs(sample.timeNs, cutsNs.getOrDefault(name, 0L));
+      Long lagMs = AnswerText.lagMs(sample.timeNs, cutsNs.getOrDefault(name, 0L));
       sample.lagsMs[i] = lagMs == null ? Float.NaN : Math.max(sample.lagsMs[i], lagMs.floatValue());
       sample.rates[i] +=
           lagMs == null || before == null || before[i] > matches[i]

@@ -1,6 +1,6 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.rules.RuleSet;
@@ -26,15 +26,15 @@ final class RulesInForce {
   }
 
   /** The rules that a node knows, which are none until it has a map. */
-  static RulesInForce of(Reply.NodeView view) {
+  static RulesInForce of(OperatorReply.NodeView view) {
     return new RulesInForce(ruleSetOf(view));
   }
 
-  static RuleSet ruleSetOf(Reply.NodeView view) {
+  static RuleSet ruleSetOf(OperatorReply.NodeView view) {
     return programOf(view).latest();
   }
 
-  static Program programOf(Reply.NodeView view) {
+  static Program programOf(OperatorReply.NodeView view) {
     ClusterMap map = view.map();
     NodeServices services = view.services();
     return map == null || services == null

@@ -6,7 +6,7 @@ import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +37,12 @@ final class SourceRoutes {
     this.gaps = new GapList(cluster);
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/sources", call -> list(call.parameter("only"))),
-        Route.admin("/v1/sources/retire", call -> retire(call.json(Retire.class))),
-        Route.read("/v1/gaps", _ -> Answer.json(gaps.read())),
-        Route.admin("/v1/gaps/dismiss", call -> dismiss(call.json(Dismiss.class))));
+        HttpRoute.read("/v1/sources", call -> list(call.parameter("only"))),
+        HttpRoute.admin("/v1/sources/retire", call -> retire(call.json(Retire.class))),
+        HttpRoute.read("/v1/gaps", _ -> Answer.json(gaps.read())),
+        HttpRoute.admin("/v1/gaps/dismiss", call -> dismiss(call.json(Dismiss.class))));
   }
 
   private Answer list(@Nullable String only) {

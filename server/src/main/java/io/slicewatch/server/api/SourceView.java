@@ -32,7 +32,7 @@ record SourceView(
     List<String> holdsUp) {
 
   boolean hasOpenGap() {
-    return gap != null && !state.equals(Words.of(LaneStatus.State.DISMISSED));
+    return gap != null && !state.equals(AnswerText.of(LaneStatus.State.DISMISSED));
   }
 
   /** The sources that these lanes listed, the furthest behind first. */
@@ -43,7 +43,7 @@ record SourceView(
     }
     views.sort(
         Comparator.comparing(
-                (SourceView view) -> view.state().equals(Words.of(LaneStatus.State.ON_TIME)))
+                (SourceView view) -> view.state().equals(AnswerText.of(LaneStatus.State.ON_TIME)))
             .thenComparing(view -> view.holdsUp().isEmpty())
             .thenComparing(SourceView::name));
     return views;
@@ -55,16 +55,16 @@ record SourceView(
         source.state() == LaneStatus.State.OVERDUE || source.state() == LaneStatus.State.HELD_BACK;
     return new SourceView(
         source.name(),
-        Words.hex(source.incarnation()),
+        AnswerText.hex(source.incarnation()),
         source.host(),
         source.pid(),
         lane.lane(),
-        Words.of(source.state()),
+        AnswerText.of(source.state()),
         source.connected(),
         source.types(),
         source.records(),
         source.refused(),
-        Words.lagMs(lane.nowNs(), source.promiseNs()),
+        AnswerText.lagMs(lane.nowNs(), source.promiseNs()),
         source.silentForNs() / 1_000_000,
         source.gapId() == 0 ? null : Gap.formatId(source.gapId()),
         waitedFor ? rules.using(source.types()) : List.of());

@@ -53,7 +53,7 @@ record StatusReport(
     long instances,
     long instanceCopies,
     long instanceBytes,
-    List<Waits.Wait> waits,
+    List<StatusWaits.Wait> waits,
     List<String> warnings,
     List<NodeRow> nodes,
     List<LogRow> lanes,
@@ -120,14 +120,14 @@ record StatusReport(
     List<RuleView> ruleViews = RuleView.of(survey, rules);
     List<BlindRule> blindness = BlindRule.of(sources, rules);
     return new StatusReport(
-        Words.hex(map.settings().clusterId()),
+        AnswerText.hex(map.settings().clusterId()),
         node,
         survey.view().notReady() == null
             && map.lanes().stream().allMatch(lane -> survey.whyNotAccepting(lane) == null),
         partsLeftOut(survey, ruleViews),
         blindness.stream().map(BlindRule::rule).toList(),
         blindness,
-        Words.time(nowNs),
+        AnswerText.time(nowNs),
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null
             : Integer.valueOf(controller.leader()),
@@ -138,11 +138,11 @@ record StatusReport(
         sum(once, ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::bytes),
-        Waits.of(survey, sources, ruleViews),
+        StatusWaits.of(survey, sources, ruleViews),
         Stream.of(
                 VerdictWarnings.of(survey),
                 TeamRoutes.warnings(survey.map(), ruleViews),
-                Waits.warnings(survey, rules, ruleViews))
+                StatusWaits.warnings(survey, rules, ruleViews))
             .flatMap(List::stream)
             .toList(),
         map.members().stream().map(member -> nodeRow(survey, member)).toList(),
@@ -255,14 +255,14 @@ record StatusReport(
         lane.openSources(),
         lane.standbyConnections(),
         lane.accepted(),
-        Words.lagMs(lane.nowNs(), lane.frontier().commonNs()),
-        Words.of(lane.pressure()),
+        AnswerText.lagMs(lane.nowNs(), lane.frontier().commonNs()),
+        AnswerText.of(lane.pressure()),
         problem);
   }
 
   private static ShardRow shardRow(Survey survey, ShardCopy copy) {
-    String first = Words.hex(copy.firstPosition());
-    String last = Words.hex(copy.lastPosition());
+    String first = AnswerText.hex(copy.firstPosition());
+    String last = AnswerText.hex(copy.lastPosition());
     ShardStatus shard = survey.shards().get(copy.id());
     return shard == null
         ? new ShardRow(

@@ -7,7 +7,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +23,11 @@ final class StatusRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/status", _ -> Answer.json(cluster.status())),
-        Route.open("/healthz", _ -> health()),
-        Route.open("/readyz", _ -> readiness()));
+        HttpRoute.read("/v1/status", _ -> Answer.json(cluster.status())),
+        HttpRoute.open("/healthz", _ -> health()),
+        HttpRoute.open("/readyz", _ -> readiness()));
   }
 
   /** The process runs as a member, and its agent answers. */
@@ -44,7 +44,7 @@ final class StatusRoutes {
     List<CompletableFuture<Message>> logs = askAll(lanes, new LogStatus.Query());
     for (int i = 0; i < lanes.size(); i++) {
       String refusal =
-          Waits.whyNotAccepting(
+          StatusWaits.whyNotAccepting(
               (LaneStatus) ClusterAccess.await(owners.get(i)),
               (LogStatus) ClusterAccess.await(logs.get(i)));
       if (refusal != null) {

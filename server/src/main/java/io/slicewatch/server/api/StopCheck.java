@@ -43,7 +43,7 @@ record StopCheck(boolean safe, List<String> reasons) {
     for (ShardCopy copy : map.shards().stream().filter(each -> each.node() == node).toList()) {
       List<ShardCopy> others =
           map.shards().stream()
-              .filter(other -> other.node() != node && Waits.overlap(copy, other))
+              .filter(other -> other.node() != node && StatusWaits.overlap(copy, other))
               .toList();
       others.forEach(other -> partners.add(other.node()));
       if (others.stream().anyMatch(other -> !other.live()) || others.isEmpty()) {
@@ -51,7 +51,7 @@ record StopCheck(boolean safe, List<String> reasons) {
       }
     }
     partners.remove(node);
-    Waits.of(survey, List.of(), List.of()).stream()
+    StatusWaits.of(survey, List.of(), List.of()).stream()
         .filter(wait -> !Collections.disjoint(wait.nodes(), partners) || survey.hearsOtherRelease())
         .forEach(wait -> reasons.add(wait.reason()));
     return new StopCheck(reasons.isEmpty(), reasons.stream().distinct().toList());

@@ -3,8 +3,8 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer
  */
 record Survey(
-    Reply.NodeView view,
+    OperatorReply.NodeView view,
     ClusterMap map,
     boolean hearsOtherRelease,
     List<Integer> refusers,
@@ -56,7 +56,7 @@ record Survey(
 
   /** Asks the actors on the chosen nodes, all at once. */
   static Survey take(ClusterAccess cluster, IntPredicate chosen) {
-    Reply.NodeView view = cluster.view();
+    OperatorReply.NodeView view = cluster.view();
     ClusterMap map = view.map() != null ? view.map() : ClusterMap.empty(Settings.defaults(0));
     List<Question> questions = new ArrayList<>();
     BiConsumer<Address, Message> ask =
@@ -67,7 +67,7 @@ record Survey(
             questions.add(new Question(to, cluster.ask(to, query, PATIENCE)));
           }
         };
-    ask.accept(Address.agent(cluster.node()), new Request.GetStatus());
+    ask.accept(Address.agent(cluster.node()), new OperatorRequest.GetStatus());
     map.members()
         .forEach(
             member -> ask.accept(ProcessStatus.address(member.id()), new ProcessStatus.Query()));
@@ -91,7 +91,7 @@ record Survey(
   private record Question(Address to, CompletableFuture<Message> reply) {}
 
   private static Survey collect(
-      Reply.NodeView view, ClusterMap map, ClusterAccess cluster, List<Question> questions) {
+      OperatorReply.NodeView view, ClusterMap map, ClusterAccess cluster, List<Question> questions) {
     ControllerStatus controller = null;
     VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
@@ -139,7 +139,7 @@ record Survey(
             .filter(log -> log.log() == lane.id() && log.node() == lane.primary().node())
             .findAny()
             .orElse(null);
-    return Waits.whyNotAccepting(lanes.get(lane.id()), primary);
+    return StatusWaits.whyNotAccepting(lanes.get(lane.id()), primary);
   }
 
   /** Cluster time, or 0 until this node has it. */
@@ -151,9 +151,9 @@ record Survey(
   @Nullable Long lagMs(ShardCopy copy) {
     ShardStatus shard = shards.get(copy.id());
     if (shard == null) {
-      return Words.lagMs(nowNs(), Math.max(0, busyShardsJudgedNs.getOrDefault(copy.id(), 0L)));
+      return AnswerText.lagMs(nowNs(), Math.max(0, busyShardsJudgedNs.getOrDefault(copy.id(), 0L)));
     }
-    return shard.rules().isEmpty() ? null : Words.lagMs(nowNs(), nowNs() - shard.lagNs());
+    return shard.rules().isEmpty() ? null : AnswerText.lagMs(nowNs(), nowNs() - shard.lagNs());
   }
 
   /** The leading copy of the range that is furthest behind, if any copy's lag is known. */

@@ -1,7 +1,7 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.teams.EventOwners;
@@ -11,7 +11,7 @@ import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,11 +49,11 @@ final class TeamRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/teams", _ -> list()),
-        Route.admin("/v1/teams/set", call -> set(call.json(SetTeam.class))),
-        Route.admin("/v1/teams/remove", call -> remove(call.json(RemoveTeam.class))));
+        HttpRoute.read("/v1/teams", _ -> list()),
+        HttpRoute.admin("/v1/teams/set", call -> set(call.json(SetTeam.class))),
+        HttpRoute.admin("/v1/teams/remove", call -> remove(call.json(RemoveTeam.class))));
   }
 
   /** Warns of each team that is near a quota at which its rules are suspended. */
@@ -143,8 +143,8 @@ final class TeamRoutes {
           quotas.put(quotaNamed(word), limit);
         });
     cluster.control(
-        new Request.SetValue(TeamSettings.key(name), new TeamSettings(name, quotas).value()),
-        Reply.Done.class);
+        new OperatorRequest.SetValue(TeamSettings.key(name), new TeamSettings(name, quotas).value()),
+        OperatorReply.Done.class);
     return Answer.json(
         Map.of("message", (old == null ? "Added" : "Updated") + " team " + name + "."));
   }
@@ -167,7 +167,7 @@ final class TeamRoutes {
       throw HttpFailure.badRequest(
           "remove the rule files and the destinations of team " + name + " first");
     }
-    cluster.control(new Request.SetValue(TeamSettings.key(name), null), Reply.Done.class);
+    cluster.control(new OperatorRequest.SetValue(TeamSettings.key(name), null), OperatorReply.Done.class);
     return Answer.json(
         Map.of(
             "message", "Removed team " + name + ". Its tokens can read until they are revoked."));

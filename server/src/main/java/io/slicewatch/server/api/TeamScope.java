@@ -6,7 +6,7 @@ import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 
 /**
  * The team that a request is about: the one in its parameter {@code team}, or else its token's.
@@ -17,7 +17,7 @@ import io.slicewatch.server.security.Token;
 public record TeamScope(String team, String holder) {
   /** The scope of a request that only reads, which may be about any team. */
   public static TeamScope toRead(Call call) {
-    Token token = call.token();
+    AccessToken token = call.token();
     String named = named(call);
     return new TeamScope(
         named.isEmpty() && token != null ? token.team() : named,
@@ -27,7 +27,7 @@ public record TeamScope(String team, String holder) {
   /** The scope of an order. Its team exists, and the token may act for it. */
   public static TeamScope toChange(Call call, ClusterAccess cluster) {
     TeamScope scope = toRead(call);
-    Token token = call.token();
+    AccessToken token = call.token();
     if (token != null && !token.team().isEmpty() && !token.team().equals(scope.team)) {
       throw new HttpFailure(403, "this token is for team " + token.team() + ", not " + scope.team);
     }

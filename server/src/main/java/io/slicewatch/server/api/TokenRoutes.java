@@ -1,12 +1,12 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,8 +33,8 @@ public final class TokenRoutes {
         .collect(Collectors.toSet());
   }
 
-  List<Route> routes() {
-    return List.of(Route.admin("/v1/tokens/revoke", call -> revoke(call.json(Revoke.class))));
+  List<HttpRoute> routes() {
+    return List.of(HttpRoute.admin("/v1/tokens/revoke", call -> revoke(call.json(Revoke.class))));
   }
 
   private Answer revoke(Revoke revoke) {
@@ -42,7 +42,7 @@ public final class TokenRoutes {
     if (!id.matches("[0-9a-f]{16}")) {
       throw HttpFailure.badRequest("a token's ID is 16 hex digits");
     }
-    cluster.control(new Request.SetValue(REVOKED + id, ""), Reply.Done.class);
+    cluster.control(new OperatorRequest.SetValue(REVOKED + id, ""), OperatorReply.Done.class);
     return Answer.json(Map.of("message", "Revoked token " + id + "."));
   }
 }

@@ -5,7 +5,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -38,8 +38,8 @@ final class TrendRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
-    return List.of(Route.read("/v1/trends", this::trends).reservingItself());
+  List<HttpRoute> routes() {
+    return List.of(HttpRoute.read("/v1/trends", this::trends).reservingItself());
   }
 
   private Answer trends(Call call) {

@@ -44,7 +44,7 @@ final class VerdictCounts {
     for (String rule : inForce) {
       long[] counts = countsOf(rule);
       for (int i = 0; i < counts.length; i++) {
-        samples.add((double) counts[i], "rule", rule, "kind", Words.of(KINDS.get(i)));
+        samples.add((double) counts[i], "rule", rule, "kind", AnswerText.of(KINDS.get(i)));
       }
     }
     return samples;

@@ -21,8 +21,8 @@ record VerdictFilter(@Nullable String rule, String team, long sinceNs, long unti
   static VerdictFilter of(Call call) {
     String team = TeamScope.named(call);
     String rule = call.parameter("rule");
-    long sinceNs = Objects.requireNonNullElse(Words.timeOf(call, "since"), Long.MIN_VALUE);
-    long untilNs = Objects.requireNonNullElse(Words.timeOf(call, "until"), Long.MAX_VALUE);
+    long sinceNs = Objects.requireNonNullElse(AnswerText.timeOf(call, "since"), Long.MIN_VALUE);
+    long untilNs = Objects.requireNonNullElse(AnswerText.timeOf(call, "until"), Long.MAX_VALUE);
     if (sinceNs > untilNs) {
       throw HttpFailure.badRequest("since is later than until");
     }

@@ -8,7 +8,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +48,10 @@ final class VerdictRoutes {
     this.log = VerdictLog.of(cluster);
   }
 
-  List<Route> routes() {
+  List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/verdicts", this::pageOrRefusal).reservingItself(),
-        Route.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
+        HttpRoute.read("/v1/verdicts", this::pageOrRefusal).reservingItself(),
+        HttpRoute.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
             .reservingItself());
   }
 

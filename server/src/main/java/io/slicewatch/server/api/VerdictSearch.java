@@ -78,7 +78,7 @@ final class VerdictSearch {
     String given = Objects.requireNonNullElse(call.parameter("text"), "").strip();
     this.text = lower(given);
     this.keys = given.contains("=") ? List.of(given.split(",? +(?=\\w+=)", -1)) : List.of();
-    this.laterThanNs = Words.timeOf(call, "later_than");
+    this.laterThanNs = AnswerText.timeOf(call, "later_than");
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
     this.after = call.number("after", 0, Long.MAX_VALUE);
     if (!KINDS.containsAll(kinds)) {

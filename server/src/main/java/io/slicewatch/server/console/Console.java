@@ -1,7 +1,7 @@
 package io.slicewatch.server.console;
 
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -47,10 +47,10 @@ public final class Console {
 
   private Console() {}
 
-  public static List<Route> routes() {
+  public static List<HttpRoute> routes() {
     return Stream.concat(
-            Stream.of(Route.open("/", _ -> file("index.html"))),
-            FILES.stream().map(name -> Route.open("/console/" + name, _ -> file(name))))
+            Stream.of(HttpRoute.open("/", _ -> file("index.html"))),
+            FILES.stream().map(name -> HttpRoute.open("/console/" + name, _ -> file(name))))
         .toList();
   }
 

@@ -91,7 +91,7 @@ final class Alertmanager implements Receiver {
 
   private final String cluster;
   private final String console;
-  private final Poster poster;
+  private final JsonPoster poster;
   private final FiredViolations violations;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
@@ -112,7 +112,7 @@ final class Alertmanager implements Receiver {
                     url.toString()
                         .replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/alerts")))
             .toList();
-    this.poster = new Poster(urls, destination.authorization());
+    this.poster = new JsonPoster(urls, destination.authorization());
   }
 
   @Override

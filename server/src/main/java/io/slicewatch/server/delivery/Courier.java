@@ -109,7 +109,7 @@ final class Courier implements Runnable {
     missingUpTo = 0;
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
-    Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
+    DeliveryBacklog backlog = new DeliveryBacklog(destination.subject(), settled, SHARE_BYTES, this::lost);
     Pacing pacing = new Pacing(backlog);
     long remindedNanos = System.nanoTime();
     gather(backlog, receiver);
@@ -137,7 +137,7 @@ final class Courier implements Runnable {
    * Reads up to the end of the log, and tells whether it passed any verdict, taken or not. What is
    * due waits only briefly for a storm that is not for this destination.
    */
-  private boolean gather(Backlog backlog, Receiver receiver) throws InterruptedException {
+  private boolean gather(DeliveryBacklog backlog, Receiver receiver) throws InterruptedException {
     long startNanos = System.nanoTime();
     long untilNanos = startNanos + MAX_GATHERING.toNanos();
     boolean anyVerdict = false;
@@ -172,7 +172,7 @@ final class Courier implements Runnable {
     return anyVerdict;
   }
 
-  private void noteMissing(VerdictMessage.Page page, long untold, Backlog backlog) {
+  private void noteMissing(VerdictMessage.Page page, long untold, DeliveryBacklog backlog) {
     if (untold < page.lostEnd()) {
       missingUpTo = page.lostEnd();
       String summary =
@@ -193,7 +193,7 @@ final class Courier implements Runnable {
   }
 
   /** Tells whether any of a batch's verdicts is for this destination. */
-  private boolean take(byte[] bytes, VerdictMessage.Page page, Backlog backlog, Receiver receiver) {
+  private boolean take(byte[] bytes, VerdictMessage.Page page, DeliveryBacklog backlog, Receiver receiver) {
     boolean any = false;
     try {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
@@ -230,7 +230,7 @@ final class Courier implements Runnable {
 
   /** Tries one notification until it is accepted or set aside, and returns how long to rest. */
   private Duration deliver(
-      Notification notification, Receiver receiver, Backlog backlog, Pacing pacing)
+      Notification notification, Receiver receiver, DeliveryBacklog backlog, Pacing pacing)
       throws InterruptedException {
     while (true) {
       try {

@@ -1,7 +1,7 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
@@ -13,7 +13,7 @@ import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
@@ -63,13 +63,13 @@ public final class DestinationRoutes {
     this.log = VerdictLog.of(cluster);
   }
 
-  public List<Route> routes() {
+  public List<HttpRoute> routes() {
     return List.of(
-        Route.read("/v1/destinations", call -> list(TeamScope.toRead(call))),
-        Route.team(
+        HttpRoute.read("/v1/destinations", call -> list(TeamScope.toRead(call))),
+        HttpRoute.team(
             "/v1/destinations/add",
             call -> add(call.json(Add.class), TeamScope.toChange(call, cluster))),
-        Route.team(
+        HttpRoute.team(
             "/v1/destinations/remove",
             call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
   }
@@ -141,7 +141,7 @@ public final class DestinationRoutes {
     if (!scope.team().isEmpty()) {
       checkQuota(scope, name, stored);
     }
-    cluster.control(new Request.SetValue(Destination.key(name), stored), Reply.Done.class);
+    cluster.control(new OperatorRequest.SetValue(Destination.key(name), stored), OperatorReply.Done.class);
     return Answer.json(
         Map.of(
             "message",
@@ -168,7 +168,7 @@ public final class DestinationRoutes {
   private Answer remove(Remove remove, TeamScope scope) {
     String name = scope.own(Call.required(remove.name(), "name"));
     require(find(name).isPresent(), "there is no destination named " + name);
-    cluster.control(new Request.SetValue(Destination.key(name), null), Reply.Done.class);
+    cluster.control(new OperatorRequest.SetValue(Destination.key(name), null), OperatorReply.Done.class);
     log.put(Destination.key(name), null);
     log.put(StoredAlerts.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));

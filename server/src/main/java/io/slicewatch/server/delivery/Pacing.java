@@ -24,7 +24,7 @@ final class Pacing {
   /** Enough to halve a notification down to one verdict and test the receiver, before slowing. */
   private static final int PROMPT_REFUSALS = 12;
 
-  private final Backlog backlog;
+  private final DeliveryBacklog backlog;
   private final CallLimit limit = new CallLimit();
   private Duration pause = Duration.ZERO;
 
@@ -34,7 +34,7 @@ final class Pacing {
   private int loneFailures;
   private int allFailures;
 
-  Pacing(Backlog backlog) {
+  Pacing(DeliveryBacklog backlog) {
     this.backlog = backlog;
   }
 

@@ -27,7 +27,7 @@ final class Webhook implements Receiver {
 
   private final Destination destination;
   private final String cluster;
-  private final Poster poster;
+  private final JsonPoster poster;
   private SigningKeys keys;
 
   /** What to try if the receiver refuses, until it has accepted one or the other. */
@@ -39,7 +39,7 @@ final class Webhook implements Receiver {
   Webhook(Destination destination, String cluster) {
     this.destination = destination;
     this.cluster = cluster;
-    this.poster = new Poster(destination.urls(), destination.authorization());
+    this.poster = new JsonPoster(destination.urls(), destination.authorization());
     String secret = Objects.requireNonNull(destination.secret());
     this.keys = SigningKeys.of(secret);
     this.otherKeys = SigningKeys.bothReadingsOf(secret).orElse(null);

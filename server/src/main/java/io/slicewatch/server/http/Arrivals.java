@@ -6,7 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.server.net.Greetings;
+import io.slicewatch.server.net.HandshakeStarts;
 import io.slicewatch.server.net.KernelWaits;
 import java.time.Duration;
 import java.util.HashSet;
@@ -88,7 +88,7 @@ public final class Arrivals {
               ? beganNs
               : earlier(
                   chunkNs,
-                  greetings.take(channel).stream()
+                  handshakeStarts.take(channel).stream()
                       .map(Arrivals.this::beforeStall)
                       .findAny()
                       .orElse(chunkNs));
@@ -162,7 +162,7 @@ public final class Arrivals {
     }
   }
 
-  private final Greetings greetings;
+  private final HandshakeStarts handshakeStarts;
   private final Listener listener;
   private final Set<Incoming> queued = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
@@ -174,8 +174,8 @@ public final class Arrivals {
   private @Nullable KeptOut turnedAwayLately;
   private @Nullable KeptOut turnedAwayEver;
 
-  public Arrivals(Greetings greetings, Listener listener) {
-    this.greetings = greetings;
+  public Arrivals(HandshakeStarts handshakeStarts, Listener listener) {
+    this.handshakeStarts = handshakeStarts;
     this.listener = listener;
   }
 

@@ -3,7 +3,7 @@ package io.slicewatch.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaders;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ public final class Call {
   private Arrivals.@Nullable Arrival arrival;
   private @Nullable HttpFailure flaw;
   private boolean hasBody = true;
-  private @Nullable Token token;
+  private @Nullable AccessToken token;
 
   Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
     this.query = query;
@@ -38,12 +38,12 @@ public final class Call {
     return this;
   }
 
-  void setToken(@Nullable Token checked) {
+  void setToken(@Nullable AccessToken checked) {
     token = checked;
   }
 
   /** The caller's token, or null on a node without credentials. */
-  public @Nullable Token token() {
+  public @Nullable AccessToken token() {
     return token;
   }
 

@@ -26,10 +26,10 @@ final class CallCosts {
 
   private static final long LEAST_FOR_AN_ANSWER = 512 << 10;
 
-  private final Map<Route, Long> recentAnswerBytes = new ConcurrentHashMap<>();
+  private final Map<HttpRoute, Long> recentAnswerBytes = new ConcurrentHashMap<>();
 
   /** What a request costs once its body has been parsed. */
-  static long ofRequest(Route route, byte[] body) {
+  static long ofRequest(HttpRoute route, byte[] body) {
     long parsedBytes = route.role() == Role.EMIT ? ofEvents(body) : ofRuleText(body);
     return CALL_BYTES + (long) BYTES_PER_BODY_BYTE * body.length + parsedBytes;
   }
@@ -60,13 +60,13 @@ final class CallCosts {
   }
 
   /** What making a route's answer costs, judged by its recent ones. */
-  long ofAnswer(Route route) {
+  long ofAnswer(HttpRoute route) {
     return Math.max(
         LEAST_FOR_AN_ANSWER, BYTES_PER_ANSWER_BYTE * recentAnswerBytes.getOrDefault(route, 0L));
   }
 
   /** A large answer is remembered at once, and forgotten slowly. */
-  void answered(Route route, Answer answer) {
+  void answered(HttpRoute route, Answer answer) {
     recentAnswerBytes.merge(
         route, (long) answer.body().length, (before, now) -> Math.max(now, before - before / 16));
   }

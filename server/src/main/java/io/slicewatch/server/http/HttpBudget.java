@@ -29,7 +29,7 @@ public final class HttpBudget {
   /** The KiB that are free for making answers. Calls get them in turn. */
   private final Semaphore reservable;
 
-  private final Map<Route, Long> admittedByRoute = new HashMap<>();
+  private final Map<HttpRoute, Long> admittedByRoute = new HashMap<>();
   private long admittedBytes;
 
   public HttpBudget(long totalBytes) {
@@ -52,7 +52,7 @@ public final class HttpBudget {
    * token, such as health. A call that costs more than a route may take is let in when that route
    * has nothing else in progress. It is counted as less than it costs, but two such never fit.
    */
-  synchronized Lease admit(Route route, long costBytes) {
+  synchronized Lease admit(HttpRoute route, long costBytes) {
     if (costBytes > totalBytes) {
       throw new HttpFailure(
           413, "this body needs more memory than the node has for requests: send it in parts");
@@ -72,7 +72,7 @@ public final class HttpBudget {
     return new HttpFailure(429, "the node's memory for requests is in use: try again shortly");
   }
 
-  private synchronized void count(Route route, long bytes) {
+  private synchronized void count(HttpRoute route, long bytes) {
     admittedByRoute.merge(route, bytes, Long::sum);
     admittedBytes += bytes;
   }
@@ -83,11 +83,11 @@ public final class HttpBudget {
 
   /** One call's memory. Its handler uses it, and then its connection, never both at once. */
   final class Lease {
-    private final Route route;
+    private final HttpRoute route;
     private long admitted;
     private int reservedKib;
 
-    private Lease(Route route, long admitted) {
+    private Lease(HttpRoute route, long admitted) {
       this.route = route;
       this.admitted = admitted;
     }

@@ -67,7 +67,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HeldBytes.Holder bodyDropper = this::dropBody;
   private final ArrivingBody body = new ArrivingBody();
   private @Nullable HttpRequest request;
-  private @Nullable Route route;
+  private @Nullable HttpRoute route;
   private @Nullable HttpFailure refusal;
 
   /** What is wrong with the head of a post of events, which is refused only by its handler. */

@@ -9,7 +9,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,9 +37,9 @@ public final class HttpService {
   /** Left alone, the kernel would take megabytes of answers for each client that does not read. */
   private static final int SEND_BUFFER_BYTES = 128 << 10;
 
-  private final List<Route> routes;
+  private final List<HttpRoute> routes;
   private final @Nullable Guard guard;
-  private final Consumer<Route> catchUp;
+  private final Consumer<HttpRoute> catchUp;
   private final HttpBudget budget;
   private final Arrivals arrivals;
   private final CallCosts costs = new CallCosts();
@@ -50,9 +50,9 @@ public final class HttpService {
    * @param catchUp brings the guard's revocations up to date for a route, or refuses. It may block
    */
   public HttpService(
-      List<Route> routes,
+      List<HttpRoute> routes,
       @Nullable Guard guard,
-      Consumer<Route> catchUp,
+      Consumer<HttpRoute> catchUp,
       HttpBudget budget,
       Arrivals arrivals) {
     this.routes = List.copyOf(routes);
@@ -74,14 +74,14 @@ public final class HttpService {
   }
 
   /** Finds the route of a request whose body has yet to come, or refuses it. */
-  Route admit(HttpRequest request, String path, BooleanSupplier isTrustedUser) {
+  HttpRoute admit(HttpRequest request, String path, BooleanSupplier isTrustedUser) {
     checkSite(request.headers());
-    List<Route> atPath = routes.stream().filter(route -> route.path().equals(path)).toList();
+    List<HttpRoute> atPath = routes.stream().filter(route -> route.path().equals(path)).toList();
     if (atPath.isEmpty()) {
       throw new HttpFailure(404, "there is nothing at this path; /v1/openapi.json lists the paths");
     }
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
-    Route route =
+    HttpRoute route =
         atPath.stream()
             .filter(candidate -> candidate.method().equals(method))
             .findFirst()
@@ -89,7 +89,7 @@ public final class HttpService {
                 new HttpFailure(
                     405,
                     "this path takes "
-                        + atPath.stream().map(Route::method).collect(Collectors.joining(" or "))));
+                        + atPath.stream().map(HttpRoute::method).collect(Collectors.joining(" or "))));
     checkToken(request.headers(), route.role());
     if (guard == null && !route.isForEveryLocalUser() && !isTrustedUser.getAsBoolean()) {
       throw new HttpFailure(
@@ -101,11 +101,11 @@ public final class HttpService {
   }
 
   /** Runs a route's handler in the background. */
-  void run(Route route, Call call, Consumer<Answer> done) {
+  void run(HttpRoute route, Call call, Consumer<Answer> done) {
     Thread.startVirtualThread(() -> done.accept(answer(route, call)));
   }
 
-  private Answer answer(Route route, Call call) {
+  private Answer answer(HttpRoute route, Call call) {
     try {
       if (route.role() != null) {
         catchUp.accept(route);
@@ -125,7 +125,7 @@ public final class HttpService {
     }
   }
 
-  private Answer handle(Route route, Call call) {
+  private Answer handle(HttpRoute route, Call call) {
     if (route.reservesItself()) {
       return route.handler().handle(call);
     }
@@ -147,7 +147,7 @@ public final class HttpService {
     }
   }
 
-  private @Nullable Token checkToken(HttpHeaders headers, @Nullable Role needed) {
+  private @Nullable AccessToken checkToken(HttpHeaders headers, @Nullable Role needed) {
     if (guard == null || needed == null) {
       return null;
     }
@@ -155,7 +155,7 @@ public final class HttpService {
     if (!given.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new HttpFailure(401, "this needs a token: send 'Authorization: Bearer TOKEN'");
     }
-    Token token = guard.check(given.substring(BEARER.length()).strip());
+    AccessToken token = guard.check(given.substring(BEARER.length()).strip());
     if (token == null) {
       throw new HttpFailure(401, "the token is not this cluster's, or has been revoked");
     }

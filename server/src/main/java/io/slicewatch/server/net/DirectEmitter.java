@@ -15,7 +15,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
   private DirectEmitter(
       EpollSocketChannel channel,
       Listening listening,
-      @Nullable Token token,
+      @Nullable AccessToken token,
       @Nullable TlsRecords tls) {
     super(listening, token);
     this.channel = channel;
@@ -71,7 +71,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
    * @param received where its pipeline puts what it reads
    */
   static void takeOver(
-      EpollSocketChannel channel, Listening listening, @Nullable Token token, ByteBuf received) {
+      EpollSocketChannel channel, Listening listening, @Nullable AccessToken token, ByteBuf received) {
     Sockets.when(
         channel.deregister(),
         _ -> {

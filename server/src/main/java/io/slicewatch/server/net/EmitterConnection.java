@@ -2,7 +2,7 @@ package io.slicewatch.server.net;
 
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -26,7 +26,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
       new HeldBytes(Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20));
 
   private final Listening listening;
-  private final @Nullable Token token;
+  private final @Nullable AccessToken token;
 
   /** Counted apart from a half-read frame, so that either can be released alone. */
   private final HeldBytes.Holder unreadReplies = () -> abort();
@@ -36,7 +36,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   private boolean hasSpoken;
   private boolean speaksV2;
 
-  EmitterConnection(Listening listening, @Nullable Token token) {
+  EmitterConnection(Listening listening, @Nullable AccessToken token) {
     super(listening.loop, Protocol.MAX_FRAME_BYTES, HELD);
     this.listening = listening;
     this.token = token;
@@ -129,7 +129,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
     }
   }
 
-  final void closeIf(Predicate<Token> revoked) {
+  final void closeIf(Predicate<AccessToken> revoked) {
     if (token != null && revoked.test(token)) {
       close();
     }

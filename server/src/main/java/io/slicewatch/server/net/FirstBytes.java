@@ -17,7 +17,7 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.wire.Protocol;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -44,8 +44,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private final HeldBytes.Holder closer;
   private final IoLoop httpLoop;
   private final @Nullable Handshakes handshakes;
-  private final Seats seats;
-  private final Greetings greetings;
+  private final ConnectionSlots slots;
+  private final HandshakeStarts handshakeStarts;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> timeout;
   private @Nullable SslHandler tls;
@@ -57,13 +57,13 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       Port.Services services,
       IoLoop httpLoop,
       @Nullable Handshakes handshakes,
-      Seats seats,
-      Greetings greetings) {
-    this.greetings = greetings;
+      ConnectionSlots slots,
+      HandshakeStarts handshakeStarts) {
+    this.handshakeStarts = handshakeStarts;
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
-    this.seats = seats;
+    this.slots = slots;
     this.closer = () -> Sockets.abort(channel);
   }
 
@@ -98,13 +98,13 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     Guard guard = services.guard();
     int magic = received.getInt(received.readerIndex());
     if (tls != null && (magic == PeerHello.MAGIC || Protocol.isEmitter(magic))) {
-      greetings.forget(channel);
+      handshakeStarts.forget(channel);
     }
     if (guard != null && tls == null) {
       requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
       takePeer(channel, guard);
-    } else if (!seats.hasRoomForClient()) {
+    } else if (!slots.hasRoomForClient()) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (Protocol.isEmitter(magic)) {
       takeEmitter(channel, guard);
@@ -154,10 +154,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     Runnable forget =
         () -> {
           if (!decided) {
-            greetings.forget(channel);
+            handshakeStarts.forget(channel);
           }
         };
-    var _ = channel.eventLoop().schedule(forget, Greetings.FOLLOWS_NS, NANOSECONDS);
+    var _ = channel.eventLoop().schedule(forget, HandshakeStarts.FOLLOWS_NS, NANOSECONDS);
   }
 
   private void requireTls(Channel channel, Guard guard, int magic) {
@@ -166,7 +166,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       startTls(channel, guard);
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
-      greetings.began(channel);
+      handshakeStarts.began(channel);
       services.listeners().waiting.add(channel, System.nanoTime());
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (Protocol.isEmitter(magic)) {
@@ -199,19 +199,19 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     if (hello == null) {
       return;
     }
-    Peers.Claim claim = services.peers().judge(hello);
+    PeerLinks.Claim claim = services.peers().judge(hello);
     if (guard == null && !isPeer(channel, guard)) {
       services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (claim != Peers.Claim.UNOPPOSED) {
+    } else if (claim != PeerLinks.Claim.UNOPPOSED) {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
       refuse(
           channel,
-          claim == Peers.Claim.SECOND
+          claim == PeerLinks.Claim.SECOND
               ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN})
               : Unpooled.EMPTY_BUFFER);
     } else {
-      seats.reserve(channel);
+      slots.reserve(channel);
       IoLoop loop = services.peers().admit(hello);
       if (loop == null) {
         refuse(channel, Unpooled.EMPTY_BUFFER);
@@ -229,10 +229,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     if (received.readableBytes() < openingBytes) {
       return;
     }
-    Token token = null;
+    AccessToken token = null;
     if (guard != null) {
       int length = received.getInt(Protocol.PREAMBLE_BYTES);
-      if (length > 0 && length <= Token.MAX_BYTES) {
+      if (length > 0 && length <= AccessToken.MAX_BYTES) {
         if (received.readableBytes() < openingBytes + length) {
           return;
         }
@@ -247,10 +247,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     int lane = received.getInt(Integer.BYTES);
     Listening listening = services.listeners().find(lane);
     received.skipBytes(openingBytes);
-    seats.reserve(channel);
+    slots.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (!takeSeat(channel, lane)) {
+    } else if (!takeSlot(channel, lane)) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
       listening.tell(ClientListener::turnedAway);
     } else if ((tls == null || TlsRecords.canTakeOver(tls))
@@ -259,7 +259,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       channel.config().setAutoRead(false);
       DirectEmitter.takeOver(epoll, listening, token, received);
     } else {
-      Token checked = token;
+      AccessToken checked = token;
       handOver(
           channel,
           listening.loop,
@@ -268,11 +268,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private boolean takeSeat(Channel channel, int lane) {
+  private boolean takeSlot(Channel channel, int lane) {
     return Protocol.isStandby(lane)
-        ? seats.takeForStandby(channel, lane, services.listeners()::hasPromoted)
+        ? slots.takeForStandby(channel, lane, services.listeners()::hasPromoted)
         : lane == Protocol.DIRECTORY
-            || seats.takeForLane(channel, services.listeners()::hasPromoted);
+            || slots.takeForLane(channel, services.listeners()::hasPromoted);
   }
 
   private void handOver(Channel channel, IoLoop loop, Consumer<ChannelPipeline> install) {

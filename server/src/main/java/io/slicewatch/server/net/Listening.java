@@ -1,7 +1,7 @@
 package io.slicewatch.server.net;
 
 import io.slicewatch.cluster.runtime.ClientListener;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,7 +61,7 @@ public final class Listening {
     connections.remove(connection);
   }
 
-  void closeIf(Predicate<Token> revoked) {
+  void closeIf(Predicate<AccessToken> revoked) {
     List.copyOf(connections).forEach(connection -> connection.closeIf(revoked));
   }
 }

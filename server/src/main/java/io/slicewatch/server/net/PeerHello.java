@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint the sender's, for a receiver that has not heard of it yet
  */
 record PeerHello(
-    long clusterId, long branch, long folder, int from, int to, Traffic traffic, String endpoint) {
+    long clusterId, long branch, long folder, int from, int to, TrafficKind traffic, String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535705;
 
@@ -86,7 +86,7 @@ record PeerHello(
     }
     ByteBuf body = in.skipBytes(headerBytes).readSlice(length);
     int traffic = body.getUnsignedByte(FIXED_BYTES - 1);
-    if (checksum(body) != in.readInt() || traffic >= Traffic.values().length) {
+    if (checksum(body) != in.readInt() || traffic >= TrafficKind.values().length) {
       throw new IllegalArgumentException("a peer's hello is damaged");
     }
     return new PeerHello(
@@ -95,7 +95,7 @@ record PeerHello(
         body.readLong(),
         body.readInt(),
         body.readInt(),
-        Traffic.values()[traffic],
+        TrafficKind.values()[traffic],
         body.skipBytes(1).toString(UTF_8));
   }
 

@@ -46,7 +46,7 @@ final class PeerLink {
   private static final int LEAST_REFUSALS = 3;
 
   private final PeerHello hello;
-  private final Peers peers;
+  private final PeerLinks peers;
   private final IoLoop loop;
   private final Queue<Envelope.Encoded> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -63,7 +63,7 @@ final class PeerLink {
   private volatile boolean foundNoListener;
   private boolean draining;
 
-  PeerLink(PeerHello hello, Peers peers, IoLoop loop) {
+  PeerLink(PeerHello hello, PeerLinks peers, IoLoop loop) {
     this.hello = hello;
     this.peers = peers;
     this.loop = loop;

@@ -6,7 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ final class PipelineEmitter extends EmitterConnection {
 
   private final Channel channel;
 
-  PipelineEmitter(Channel channel, Listening listening, @Nullable Token token) {
+  PipelineEmitter(Channel channel, Listening listening, @Nullable AccessToken token) {
     super(listening, token);
     this.channel = channel;
     channel.config().setWriteBufferWaterMark(UNCOUNTED_BYTES);

@@ -26,22 +26,22 @@ import org.jspecify.annotations.Nullable;
 public final class Port implements AutoCloseable {
   /** Who takes the connections. {@code guard} is null on a node that is not secured. */
   public record Services(
-      Peers peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
+      PeerLinks peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
 
   private static final int BACKLOG = 16_384;
 
   private final IoLoop loop = new IoLoop("port");
   private final long openedNs = System.nanoTime();
-  private final Greetings greetings = new Greetings();
+  private final HandshakeStarts handshakeStarts = new HandshakeStarts();
   private final int cores;
-  private final Seats seats;
+  private final ConnectionSlots slots;
   private final Channel server;
   private volatile @Nullable Services services;
   private volatile @Nullable Handshakes handshakes;
 
   /** Binds the port. Connections wait until {@link #serve}. */
   public Port(InetSocketAddress address, int cores, long openFileLimit) throws IOException {
-    seats = new Seats(openFileLimit);
+    slots = new ConnectionSlots(openFileLimit);
     this.cores = cores;
     server = IoLoop.newServerChannel();
     server.config().setAutoRead(false);
@@ -77,7 +77,7 @@ public final class Port implements AutoCloseable {
   public void serve(Services takers) {
     handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
-    takers.listeners().standbyRoom = seats::standbyRoom;
+    takers.listeners().standbyRoom = slots::standbyRoom;
     server.config().setAutoRead(true);
   }
 
@@ -86,8 +86,8 @@ public final class Port implements AutoCloseable {
     return loop;
   }
 
-  public Greetings greetings() {
-    return greetings;
+  public HandshakeStarts handshakeStarts() {
+    return handshakeStarts;
   }
 
   /** No connection was made before this. */
@@ -101,16 +101,16 @@ public final class Port implements AutoCloseable {
 
   /** The connections that others have open to this node. */
   public int connections() {
-    return seats.taken();
+    return slots.taken();
   }
 
   /** How many connections to lanes the node can hold. */
   public int maxSources() {
-    return seats.maxSources();
+    return slots.maxSources();
   }
 
   public boolean turnsSourcesAway() {
-    return seats.turnsSourcesAway();
+    return slots.turnsSourcesAway();
   }
 
   @Override
@@ -124,7 +124,7 @@ public final class Port implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
-      if (seats.isFull()) {
+      if (slots.isFull()) {
         channel.unsafe().closeForcibly();
         return;
       }
@@ -134,11 +134,11 @@ public final class Port implements AutoCloseable {
           .pipeline()
           .addLast(
               new FirstBytes(
-                  channel, requireNonNull(services), loop, handshakes, seats, greetings));
+                  channel, requireNonNull(services), loop, handshakes, slots, handshakeStarts));
       var _ = loop.register(channel);
-      seats.take(channel);
-      if (seats.needsStandbysClosed()) {
-        requireNonNull(services).listeners().makeRoom(seats::givesWay);
+      slots.take(channel);
+      if (slots.needsStandbysClosed()) {
+        requireNonNull(services).listeners().makeRoom(slots::givesWay);
       }
     }
 

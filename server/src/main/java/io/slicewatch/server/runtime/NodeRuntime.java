@@ -8,7 +8,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.net.Envelope;
 import io.slicewatch.server.net.Listeners;
-import io.slicewatch.server.net.Peers;
+import io.slicewatch.server.net.PeerLinks;
 import io.slicewatch.server.security.Guard;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -29,8 +29,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final int node;
   private final FileDisk disk;
   private final BiConsumer<String, Throwable> onFailure;
-  private final Workers workers;
-  private final Peers peers;
+  private final ActorThreads actorThreads;
+  private final PeerLinks peers;
   private final Listeners listeners = new Listeners();
   private final Map<Address, ActorContext> actors = new ConcurrentHashMap<>();
   private final Callers callers = new Callers();
@@ -48,13 +48,13 @@ public final class NodeRuntime implements AutoCloseable {
     this.node = self.id();
     this.disk = disk;
     this.onFailure = onFailure;
-    this.workers = new Workers(self.cores());
+    this.actorThreads = new ActorThreads(self.cores());
     this.peers =
-        new Peers(
+        new PeerLinks(
             clusterId,
             self,
             guard,
-            workers.control(),
+            actorThreads.control(),
             this::receive,
             why -> onFailure.accept("its ID is in use", new IllegalStateException(why)));
   }
@@ -63,7 +63,7 @@ public final class NodeRuntime implements AutoCloseable {
     return node;
   }
 
-  public Peers peers() {
+  public PeerLinks peers() {
     return peers;
   }
 
@@ -86,7 +86,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     if (!closed) {
       ActorContext context =
-          new ActorContext(this, address, workers.acquire(address, peers.firstDataLoop()), factory);
+          new ActorContext(this, address, actorThreads.acquire(address, peers.firstDataLoop()), factory);
       actors.put(address, context);
       context.start();
     }
@@ -119,7 +119,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     stops.forEach(CompletableFuture::join);
     peers.close();
-    workers.stop();
+    actorThreads.stop();
   }
 
   void send(Address from, Address to, Message message) {
@@ -144,7 +144,7 @@ public final class NodeRuntime implements AutoCloseable {
     CompletableFuture<Address> stopped = new CompletableFuture<>();
     if (context != null) {
       context.end(() -> {
-        workers.release(address);
+        actorThreads.release(address);
         stopped.complete(address);
       });
     }

@@ -53,7 +53,7 @@ public final class ClusterKey {
   private final SecretKeySpec signingKey;
 
   /** The texts of the tokens that have passed. It holds no more than were issued. */
-  private final Map<Token, byte[]> verified = new ConcurrentHashMap<>();
+  private final Map<AccessToken, byte[]> verified = new ConcurrentHashMap<>();
 
   private ClusterKey(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
     this.key = key;
@@ -134,7 +134,7 @@ public final class ClusterKey {
   }
 
   /** The text of a client's credentials file. */
-  public String clientFile(Token token) {
+  public String clientFile(AccessToken token) {
     return "token=" + sign(token) + "\n" + certificateFile();
   }
 
@@ -146,16 +146,16 @@ public final class ClusterKey {
     }
   }
 
-  public static Token newToken(Role role) {
+  public static AccessToken newToken(Role role) {
     return newToken(role, TeamNames.NONE, "", List.of());
   }
 
-  public static Token newToken(Role role, String team, String name, List<String> types) {
-    return new Token(
+  public static AccessToken newToken(Role role, String team, String name, List<String> types) {
+    return new AccessToken(
         role, HexFormat.of().toHexDigits(new SecureRandom().nextLong()), team, name, types);
   }
 
-  public String sign(Token token) {
+  public String sign(AccessToken token) {
     return token.unsignedText() + HexFormat.of().formatHex(derive(token.unsignedText()));
   }
 
@@ -171,8 +171,8 @@ public final class ClusterKey {
   }
 
   /** The token that this text stands for, or null unless this key signed it. */
-  @Nullable Token verify(String text) {
-    Token token = Token.claimedBy(text);
+  @Nullable AccessToken verify(String text) {
+    AccessToken token = AccessToken.claimedBy(text);
     if (token == null) {
       return null;
     }

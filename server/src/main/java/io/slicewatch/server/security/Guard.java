@@ -82,12 +82,12 @@ public final class Guard {
   }
 
   /** The token that this text stands for, or null if it is forged or revoked. */
-  public @Nullable Token check(String text) {
-    Token token = key.verify(text);
+  public @Nullable AccessToken check(String text) {
+    AccessToken token = key.verify(text);
     return token == null || isRevoked(token) ? null : token;
   }
 
-  public boolean isRevoked(Token token) {
+  public boolean isRevoked(AccessToken token) {
     return revoked.contains(token.id());
   }
 

@@ -76,7 +76,7 @@ class RelayedEventsTest {
 
   @Test
   void aBadRecordIsAGapAtItsOwnTimeIfThatCanBeRead() {
-    String json = "{\"event\":\"New\",\"id\":null,\"time\":\"%s\"}".formatted(Words.time(at(30)));
+    String json = "{\"event\":\"New\",\"id\":null,\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
     Post post = read(List.of(), List.of(new RelayBatch.Entry(at(10), json.getBytes(UTF_8))));
 
     assertThat(relayOf(post).losses())
@@ -86,7 +86,7 @@ class RelayedEventsTest {
 
   @Test
   void andOtherwiseSinceTheLastPromiseUnlessOtherRecordsShowThatTimestampsAreRight() {
-    String json = "{\"event\":\"New\",\"id\":\"a\",\"time\":\"%s\"}".formatted(Words.time(at(30)));
+    String json = "{\"event\":\"New\",\"id\":\"a\",\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
     RelayBatch.Entry misstamped = new RelayBatch.Entry(at(10), json.getBytes(UTF_8));
 
     for (List<RelayBatch.Entry> records :
@@ -117,7 +117,7 @@ class RelayedEventsTest {
   void aWriterThatIsFollowedHasGotOnlyAsFarAsItsRecordsOwnTimes() {
     String beat = "{\"event\":\"beat\",\"time\":\"%s\"}";
 
-    assertThat(promiseOfFollowed(beat.formatted(Words.time(at(10))))).isEqualTo(at(10) - 1);
+    assertThat(promiseOfFollowed(beat.formatted(AnswerText.time(at(10))))).isEqualTo(at(10) - 1);
     assertThat(promiseOfFollowed(beat.formatted("2099-01-01T00:00:00Z"))).isZero();
     assertThat(promiseOfFollowed(beat.formatted("soon"))).isZero();
     assertThat(promiseOfFollowed("{\"event\":\"beat\"}")).isZero();

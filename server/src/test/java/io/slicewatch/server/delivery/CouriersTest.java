@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.map.Settings;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ class CouriersTest {
       ClusterMap.empty(Settings.defaults(1).withValues(Map.of("destination/ops", TROUBLES)))
           .with(Member.of(0, "a:7400", "a", 1, 1L << 30))
           .with(Member.of(1, "b:7400", "b", 1, 1L << 30))
-          .withSeats(List.of(new Seat(0, 1)));
+          .withSeats(List.of(new VoterSeat(0, 1)));
 
   @Test
   void onlyVotersWatchForTroubles() {

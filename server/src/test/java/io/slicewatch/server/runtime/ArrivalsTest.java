@@ -12,7 +12,7 @@ import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpService;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
@@ -83,7 +83,7 @@ class ArrivalsTest {
     try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number())) {
       send(client, POST);
       long beganNs = pauseFromTheMiddle();
-      Route events = new Route("POST", "/v1/events", null, 100, this::take);
+      HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
 
       try (var _ = new TestNode(folder, 1, 0, port, null, List.of(events))) {
         assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
@@ -97,8 +97,8 @@ class ArrivalsTest {
     try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number())) {
       send(client, POST);
       long beganNs = pauseFromTheMiddle();
-      Route events =
-          new Route(
+      HttpRoute events =
+          new HttpRoute(
               "POST",
               "/v1/events",
               null,
@@ -122,8 +122,8 @@ class ArrivalsTest {
     try (Port port = TestNode.open(0);
         Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number());
         TestNode other = start(null)) {
-      Arrivals ticking = new Arrivals(port.greetings(), _ -> {});
-      Route events = new Route("POST", "/v1/events", null, 100, this::take);
+      Arrivals ticking = new Arrivals(port.handshakeStarts(), _ -> {});
+      HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
       HttpService http =
           new HttpService(
               List.of(events), null, _ -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
@@ -209,7 +209,7 @@ class ArrivalsTest {
             return true;
           });
       long beganNs = pauseFromTheMiddle();
-      Route events = new Route("POST", "/v1/events", null, 100, this::take);
+      HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
 
       try (var _ = new TestNode(folder, 1, 0, port, new Guard(key), List.of(events))) {
         assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
@@ -259,7 +259,7 @@ class ArrivalsTest {
   }
 
   private TestNode start(@Nullable Guard guard) throws IOException {
-    Route events = new Route("POST", "/v1/events", null, 100, this::take);
+    HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
     return new TestNode(folder, 1, 0, 0, guard, List.of(events));
   }
 

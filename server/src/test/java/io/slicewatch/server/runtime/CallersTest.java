@@ -2,7 +2,7 @@ package io.slicewatch.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ class CallersTest {
           .withCauseInstanceOf(TimeoutException.class);
     }
     assertThat(patient).isNotDone();
-    callers.answer(id, new Request.GetView());
-    assertThat(patient).isCompletedWithValue(new Request.GetView());
+    callers.answer(id, new OperatorRequest.GetView());
+    assertThat(patient).isCompletedWithValue(new OperatorRequest.GetView());
   }
 }

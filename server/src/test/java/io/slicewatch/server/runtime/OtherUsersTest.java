@@ -11,7 +11,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -68,18 +68,18 @@ class OtherUsersTest {
 
   @Test
   void theyMayOnlySendEventsAndReadMetricsAndHealth() throws IOException {
-    Route.Handler served = _ -> Answer.json("served");
-    List<Route> routes =
+    HttpRoute.Handler served = _ -> Answer.json("served");
+    List<HttpRoute> routes =
         List.of(
-            new Route("POST", "/v1/events", Role.EMIT, 100, served),
-            Route.read("/metrics", served),
-            Route.open("/healthz", served),
-            Route.open("/readyz", served),
-            Route.open("/", served),
-            Route.read("/v1/verdicts", served),
-            Route.admin("/v1/rules", served));
+            new HttpRoute("POST", "/v1/events", Role.EMIT, 100, served),
+            HttpRoute.read("/metrics", served),
+            HttpRoute.open("/healthz", served),
+            HttpRoute.open("/readyz", served),
+            HttpRoute.open("/", served),
+            HttpRoute.read("/v1/verdicts", served),
+            HttpRoute.admin("/v1/rules", served));
     try (TestNode node = new TestNode(folder, 1, 0, 0, null, routes)) {
-      for (Route route : routes) {
+      for (HttpRoute route : routes) {
         String line = route.method() + " " + route.path();
         byte[] request = (line + " HTTP/1.1\r\nConnection: close\r\n\r\n").getBytes(UTF_8);
         boolean allowed = routes.indexOf(route) < 4;

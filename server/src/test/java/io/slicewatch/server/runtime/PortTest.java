@@ -13,7 +13,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
@@ -49,10 +49,10 @@ class PortTest {
   private final TestNode node;
 
   PortTest(@TempDir Path folder) throws IOException {
-    List<Route> routes =
+    List<HttpRoute> routes =
         List.of(
-            new Route("POST", "/echo", null, 100, call -> Answer.ok("text/plain", call.body())),
-            new Route("POST", "/slow", null, 40 << 20, _ -> slowly()));
+            new HttpRoute("POST", "/echo", null, 100, call -> Answer.ok("text/plain", call.body())),
+            new HttpRoute("POST", "/slow", null, 40 << 20, _ -> slowly()));
     node = new TestNode(folder, 1, 0, 0, null, routes);
     node.spawnEcho(Address.log(0, LANE), context -> context.listen(LANE, echoing("lane")));
     node.spawnEcho(

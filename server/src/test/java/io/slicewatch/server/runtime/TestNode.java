@@ -12,7 +12,7 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.security.Guard;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class TestNode implements AutoCloseable {
       int id,
       int portNumber,
       @Nullable Guard guard,
-      List<Route> routes)
+      List<HttpRoute> routes)
       throws IOException {
     this(folder, clusterId, id, open(portNumber), guard, routes);
   }
@@ -63,7 +63,7 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(
-      Path folder, long clusterId, int id, Port port, @Nullable Guard guard, List<Route> routes)
+      Path folder, long clusterId, int id, Port port, @Nullable Guard guard, List<HttpRoute> routes)
       throws IOException {
     this.port = port;
     disk = new FileDisk(folder.resolve("node-" + id), (_, cause) -> failures.add(cause));
@@ -76,7 +76,7 @@ final class TestNode implements AutoCloseable {
             (_, cause) -> failures.add(cause));
     Arrivals arrivals =
         new Arrivals(
-            port.greetings(),
+            port.handshakeStarts(),
             swept -> {
               kept = swept.ever();
               if (swept.lately() != null) {

@@ -2,12 +2,12 @@ package io.slicewatch.simulator.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class Operator {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulatedWorld world;
   private final RandomGenerator random;
 
   private int joins;
@@ -41,12 +41,12 @@ public final class Operator {
             host.stop(caller);
             listener.accept(reply);
           };
-      host.spawn(caller, _ -> new Inbox(once)).send(actor, question);
+      host.spawn(caller, _ -> new MessageInbox(once)).send(actor, question);
     }
   }
 
   /** Sends a request to the agent of any node that runs. */
-  public void request(Request request, Consumer<Message> listener) {
+  public void request(OperatorRequest request, Consumer<Message> listener) {
     anyAgent().ifPresent(agent -> ask(agent, request, listener));
   }
 
@@ -58,7 +58,7 @@ public final class Operator {
     return replies.stream().findFirst();
   }
 
-  public Optional<Message> await(Request request) {
+  public Optional<Message> await(OperatorRequest request) {
     return anyAgent().flatMap(agent -> await(agent, request, PATIENCE));
   }
 
@@ -74,7 +74,7 @@ public final class Operator {
       cluster.start(admitted.get().id(), endpoint);
     } else {
       long memoryBytes = cluster.shape().memoryBytes();
-      request(new Request.Join(endpoint, cluster.machineOf(endpoint), 2, memoryBytes), _ -> {});
+      request(new OperatorRequest.Join(endpoint, cluster.machineOf(endpoint), 2, memoryBytes), _ -> {});
       world.schedule(SECONDS.toNanos(1), () -> join(endpoint));
     }
   }

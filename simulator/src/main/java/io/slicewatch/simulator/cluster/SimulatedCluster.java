@@ -11,7 +11,7 @@ import io.slicewatch.cluster.node.NodeConfig;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,25 +23,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of one cluster. Each runs a real {@link NodeAgent}, which starts all the rest. */
 public final class SimulatedCluster {
-  private final World world;
+  private final SimulatedWorld world;
   private final Shape shape;
   private final int zones;
   private final long clusterId;
   private final Map<Integer, Member> members = new TreeMap<>();
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final Map<Integer, Map<String, String>> ruleFiles = new HashMap<>();
-  private final Map<Integer, Port> ports = new HashMap<>();
+  private final Map<Integer, FakePort> ports = new HashMap<>();
   private @Nullable Operator porter;
   private long calls;
   private ClusterMap map;
 
   /** Founds a cluster. */
-  public SimulatedCluster(World world, Shape shape, Map<String, String> ruleFiles) {
+  public SimulatedCluster(SimulatedWorld world, Shape shape, Map<String, String> ruleFiles) {
     this(world, shape, ruleFiles, 0);
   }
 
   /** Founds a cluster whose nodes are dealt round so many zones, or name none. */
-  public SimulatedCluster(World world, Shape shape, Map<String, String> ruleFiles, int zones) {
+  public SimulatedCluster(SimulatedWorld world, Shape shape, Map<String, String> ruleFiles, int zones) {
     this.zones = zones;
     this.world = world;
     this.shape = shape;
@@ -64,7 +64,7 @@ public final class SimulatedCluster {
     members.keySet().forEach(node -> startAgent(node, founding));
   }
 
-  public World world() {
+  public SimulatedWorld world() {
     return world;
   }
 
@@ -104,7 +104,7 @@ public final class SimulatedCluster {
   }
 
   /** The port of a node that runs. */
-  public Port port(Host node) {
+  public FakePort port(Host node) {
     return Objects.requireNonNull(ports.get(node.id()));
   }
 
@@ -115,7 +115,7 @@ public final class SimulatedCluster {
 
   private void openPort(Host node) {
     if (porter != null) {
-      ports.put(node.id(), new Port(node, porter));
+      ports.put(node.id(), new FakePort(node, porter));
     }
   }
 

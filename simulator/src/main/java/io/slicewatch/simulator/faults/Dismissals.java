@@ -6,7 +6,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Tenant;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +19,10 @@ public final class Dismissals {
 
   private final SimulatedCluster cluster;
   private final Operator operator;
-  private final Subscriber subscriber;
+  private final SimulatedSubscriber subscriber;
   private final Set<String> dismissed = new TreeSet<>();
 
-  public Dismissals(SimulatedCluster cluster, Operator operator, Subscriber subscriber) {
+  public Dismissals(SimulatedCluster cluster, Operator operator, SimulatedSubscriber subscriber) {
     this.cluster = cluster;
     this.operator = operator;
     this.subscriber = subscriber;

@@ -11,7 +11,7 @@ import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ final class Guesses implements Network.Observer {
   private record Strike(Fault fault, long atNs) {}
 
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulatedWorld world;
   private final List<Tenant> tenants;
   private final List<Strike> strikes = new ArrayList<>();
   private long guessedAtNs;

@@ -3,7 +3,7 @@ package io.slicewatch.simulator.faults;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogStatus;
@@ -44,7 +44,7 @@ public final class Nemesis {
   private final List<Tenant> tenants;
   private final Schedule schedule;
   private final RandomGenerator random;
-  private final Ambush ambush;
+  private final MessageTrigger messageTrigger;
   private final NodeFaults nodes;
   private final ClockLimits limits;
   private final Guesses guesses;
@@ -75,7 +75,7 @@ public final class Nemesis {
     this.limits = limits;
     this.schedule = new Schedule(cluster.world(), limits, history);
     this.random = schedule.random();
-    this.ambush = new Ambush(cluster.world(), schedule);
+    this.messageTrigger = new MessageTrigger(cluster.world(), schedule);
     ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
     this.guesses = new Guesses(cluster, tenants);
     cluster.world().network().addObserver(guesses);
@@ -138,8 +138,8 @@ public final class Nemesis {
     dismissals.dismissWaiting();
     int lost = nodes.fragile().id();
     if (lostNode && cluster.map().member(lost) != null) {
-      operator.request(new Request.Drain(lost, false), _ -> {});
-      operator.request(new Request.GetStatus(), this::followAdvice);
+      operator.request(new OperatorRequest.Drain(lost, false), _ -> {});
+      operator.request(new OperatorRequest.GetStatus(), this::followAdvice);
     }
   }
 
@@ -149,7 +149,7 @@ public final class Nemesis {
         && status.waits().stream().anyMatch(wait -> !wait.command().isEmpty())) {
       schedule.note("the operator overrides the voters");
       limits.waitedSince(guesses.answeredNs());
-      operator.request(new Request.OverrideVoters(List.of(nodes.fragile().id())), _ -> {});
+      operator.request(new OperatorRequest.OverrideVoters(List.of(nodes.fragile().id())), _ -> {});
     }
     for (LogChain log : cluster.map().logs()) {
       for (int node : log.open().holders()) {
@@ -158,7 +158,7 @@ public final class Nemesis {
             && actor.status().waitingFor() == nodes.fragile().id()) {
           schedule.note("the operator vouches for node " + node);
           limits.waitedSince(guesses.answeredNs());
-          operator.request(new Request.Vouch(node), _ -> {});
+          operator.request(new OperatorRequest.Vouch(node), _ -> {});
         }
       }
     }
@@ -184,7 +184,7 @@ public final class Nemesis {
       case SPLIT_SHARD, MERGE_SHARDS, MOVE_SHARD, MOVE_LOG, ADD_LANE ->
           request(
               fault,
-              new Request.Shuffle(Request.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
+              new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
       case MOVE_SOURCES -> moveSources();
       case RULE_CHANGE -> changeRules();
       case PARTITION_WITH_CLIENTS -> {
@@ -237,7 +237,7 @@ public final class Nemesis {
     if (random.nextBoolean()) {
       nodes.strike(fault, schedule.pick(cluster.hosts()));
     } else {
-      ambush.lay(host -> {
+      messageTrigger.lay(host -> {
         if (!stopped && cluster.hosts().contains(host)) {
           nodes.strike(fault, host);
         }
@@ -251,7 +251,7 @@ public final class Nemesis {
       return;
     }
     schedule.note("STOP_WITH_NOTICE of node " + host.id());
-    operator.ask(Address.agent(host.id()), new Request.HandOver(), _ -> {});
+    operator.ask(Address.agent(host.id()), new OperatorRequest.HandOver(), _ -> {});
     schedule.undoWithin(
         LONGEST_NOTICE,
         "the notice of node " + host.id(),
@@ -290,7 +290,7 @@ public final class Nemesis {
     if (canSpareANode()) {
       drained = true;
       int node = schedule.pick(cluster.hosts()).id();
-      request("DRAIN of node " + node, new Request.Drain(node, false));
+      request("DRAIN of node " + node, new OperatorRequest.Drain(node, false));
     }
   }
 
@@ -306,10 +306,10 @@ public final class Nemesis {
     boolean fresh = random.nextInt(3) > 0;
     request(
         "RULE_CHANGE" + (fresh ? ", fresh" : ""),
-        new Request.ApplyRules(ruleFiles(tenants), fresh, false));
+        new OperatorRequest.ApplyRules(ruleFiles(tenants), fresh, false));
   }
 
-  private void request(Object what, Request request) {
+  private void request(Object what, OperatorRequest request) {
     schedule.note(what.toString());
     operator.request(request, reply -> schedule.note("  " + what + ": " + reply));
   }

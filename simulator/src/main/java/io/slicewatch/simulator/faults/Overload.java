@@ -1,14 +1,14 @@
 package io.slicewatch.simulator.faults;
 
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.world.Costs;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,17 +33,17 @@ public final class Overload {
    */
   private static final double MOST_EXTRA_WORK = 2;
 
-  private final World world;
+  private final SimulatedWorld world;
   private final RandomGenerator random;
   private final List<Tenant> tenants;
-  private final Subscriber subscriber;
+  private final SimulatedSubscriber subscriber;
   private final ClockLimits limits;
   private final Consumer<String> history;
 
   public Overload(
-      World world,
+      SimulatedWorld world,
       List<Tenant> tenants,
-      Subscriber subscriber,
+      SimulatedSubscriber subscriber,
       ClockLimits limits,
       Consumer<String> history) {
     this.world = world;
@@ -109,7 +109,7 @@ public final class Overload {
 
   /** The age of the tenant's event whose witness verdict came last. */
   private Duration lag(Tenant tenant) {
-    for (Subscriber.Delivery delivery : subscriber.deliveries().reversed()) {
+    for (SimulatedSubscriber.Delivery delivery : subscriber.deliveries().reversed()) {
       Verdict verdict = delivery.verdict();
       String serial = verdict.binding().get(TenantRules.SERIAL);
       if (serial != null && verdict.rule().name().equals(tenant.rules().witness())) {

@@ -1,7 +1,7 @@
 package io.slicewatch.simulator.faults;
 
 import io.slicewatch.simulator.oracle.ClockLimits;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,13 +11,13 @@ import java.util.random.RandomGenerator;
 
 /** What every kind of fault needs: chance, a way to be undone later, and a record. */
 final class Schedule {
-  private final World world;
+  private final SimulatedWorld world;
   private final ClockLimits limits;
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final Set<Runnable> undos = new LinkedHashSet<>();
 
-  Schedule(World world, ClockLimits limits, Consumer<String> history) {
+  Schedule(SimulatedWorld world, ClockLimits limits, Consumer<String> history) {
     this.limits = limits;
     this.world = world;
     this.random = world.newRandom();

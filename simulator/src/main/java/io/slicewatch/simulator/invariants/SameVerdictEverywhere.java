@@ -11,7 +11,7 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ public final class SameVerdictEverywhere implements Network.Observer {
   @Override
   public void sent(Address from, Address to, Message message) {
     if (message instanceof VerdictMessage.Publish publish) {
-      for (Verdict verdict : Subscriber.decode(publish.batch())) {
+      for (Verdict verdict : SimulatedSubscriber.decode(publish.batch())) {
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
         Invariant.SAME_VERDICT_EVERYWHERE.require(
             findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),

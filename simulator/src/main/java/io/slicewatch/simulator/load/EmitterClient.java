@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.load;
 
-import io.slicewatch.simulator.load.History.Cause;
+import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Tag;
 import java.time.Duration;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant's application, with a record of what it emitted and of what its faults put at risk. */
 public final class EmitterClient implements Client {
-  private final World world;
+  private final SimulatedWorld world;
   private final Application application;
-  private final History history;
+  private final TenantHistory history;
 
   /** The events that {@code emit} kept, of all the application's sources. */
   private final List<Emission> kept = new ArrayList<>();
@@ -30,7 +30,7 @@ public final class EmitterClient implements Client {
   private boolean recovering;
   private long silenceEndedNs;
 
-  EmitterClient(World world, Application application, History history) {
+  EmitterClient(SimulatedWorld world, Application application, TenantHistory history) {
     this.world = world;
     this.application = application;
     this.history = history;
@@ -209,7 +209,7 @@ public final class EmitterClient implements Client {
             && after != null
             && !after.source().equals(application.incarnation());
     history.allowGap(
-        new History.PossibleGap(
+        new TenantHistory.PossibleGap(
             typeNames(), mayReachBack ? null : after, bornNs, cause, reach.toNanos()));
   }
 

@@ -1,14 +1,14 @@
 package io.slicewatch.simulator.load;
 
-import static io.slicewatch.simulator.load.Poster.Style.KEYED;
-import static io.slicewatch.simulator.load.Poster.Style.NUMBERED;
-import static io.slicewatch.simulator.load.Poster.Style.PLAIN;
+import static io.slicewatch.simulator.load.PostingClient.Style.KEYED;
+import static io.slicewatch.simulator.load.PostingClient.Style.NUMBERED;
+import static io.slicewatch.simulator.load.PostingClient.Style.PLAIN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.reference.RandomTraces;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Tags;
@@ -60,7 +60,7 @@ public final class Tenant {
   private final RandomTraces values;
   private final boolean inTrueTime;
   private final int eventsForEachNewKey;
-  private final History history = new History();
+  private final TenantHistory history = new TenantHistory();
   private final List<Client> clients = new ArrayList<>();
   private Set<Habit> habits = Set.of();
   private int pace = 1;
@@ -99,7 +99,7 @@ public final class Tenant {
     return rules;
   }
 
-  public History history() {
+  public TenantHistory history() {
     return history;
   }
 
@@ -145,9 +145,9 @@ public final class Tenant {
     // The operator would dismiss the gaps that posts make in the tenant that is vouched for.
     if (habits.contains(Habit.POSTS) && fate != Fate.VOUCHED) {
       for (int i = random.nextInt(3); i > 0; i--) {
-        Poster.Style style =
-            inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : Poster.Style.OWN_TIMES;
-        clients.add(new Poster(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
+        PostingClient.Style style =
+            inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : PostingClient.Style.OWN_TIMES;
+        clients.add(new PostingClient(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
         keepSending(cluster.world(), clients.getLast());
       }
     }
@@ -184,7 +184,7 @@ public final class Tenant {
   public void noteWrongNodeClock(Duration error) {
     history.noteWrongNodeClocks();
     clients.stream()
-        .filter(Poster.class::isInstance)
+        .filter(PostingClient.class::isInstance)
         .forEach(poster -> poster.beginWrongClock(error).run());
   }
 
@@ -228,7 +228,7 @@ public final class Tenant {
     return counted ? Long.valueOf(random.nextInt(4)) : values.value(field.type());
   }
 
-  private void keepSending(World world, Client client) {
+  private void keepSending(SimulatedWorld world, Client client) {
     if (!stopped) {
       send(client, pace * random.nextInt(1, 4));
       client.tick();
@@ -239,7 +239,7 @@ public final class Tenant {
     }
   }
 
-  private void indulge(Habit habit, World world, Client client) {
+  private void indulge(Habit habit, SimulatedWorld world, Client client) {
     switch (habit) {
       case HAND_OFFS -> {
         if (random.nextInt(6) == 0) {
@@ -270,7 +270,7 @@ public final class Tenant {
   }
 
   /** Has a client send an event, and any client another with the same keys after a delay. */
-  private void followUp(World world, Client first, long delayNs) {
+  private void followUp(SimulatedWorld world, Client first, long delayNs) {
     send(first, Map.of(), Emission.Tag.NONE);
     Map<String, Object> earlier = history.emissions().getLast().fields();
     Emission.Tag tag = random.nextInt(3) == 0 ? first.tag() : Emission.Tag.NONE;

@@ -73,9 +73,9 @@ final class BindingJudge {
     this.touchedFromNs = noLaterThanLossOr(gaps.anyFromNs());
   }
 
-  Tally tally() {
+  OracleTally tally() {
     long suspects = verdicts.stream().filter(Verdict::suspect).count();
-    return new Tally(failures, violations.size(), demanded, suspects);
+    return new OracleTally(failures, violations.size(), demanded, suspects);
   }
 
   /**
@@ -186,7 +186,7 @@ final class BindingJudge {
         long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
-        Races.certainFailures(
+        RaceOracle.certainFailures(
                 version, binding, seen, lossNs, Math.min(beforeNs, scale.toTrueTime(untilNs)))
             .stream()
             .map(this::around)

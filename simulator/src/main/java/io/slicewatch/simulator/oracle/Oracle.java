@@ -21,7 +21,7 @@ public final class Oracle {
    * @param untilNs the cluster has judged all up to this time of its own, which is after every
    *     event
    */
-  public static Tally judge(
+  public static OracleTally judge(
       Tenant tenant,
       SimulatedCluster cluster,
       ClockLimits limits,
@@ -38,7 +38,7 @@ public final class Oracle {
               || tenant.history().mayBeLost(event.emission()),
           () -> "no fault of its source excuses the loss of " + event);
     }
-    Tally tally = Tally.NONE;
+    OracleTally tally = OracleTally.NONE;
     for (Map.Entry<String, RuleHistory> rule : RuleHistory.of(tenant.name(), cluster).entrySet()) {
       if (!rule.getKey().equals(witness)) {
         List<Verdict> own = byRule.getOrDefault(rule.getKey(), List.of());

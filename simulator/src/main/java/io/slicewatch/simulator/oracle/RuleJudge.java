@@ -12,8 +12,8 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
-import io.slicewatch.simulator.load.History;
-import io.slicewatch.simulator.load.History.Cause;
+import io.slicewatch.simulator.load.TenantHistory;
+import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ final class RuleJudge {
     return !verdict.suspect() && verdict.reason().startsWith(Lookups.UNSURE);
   }
 
-  Tally judge() {
+  OracleTally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
     List<TrueEvent> accepted = accepted(_ -> false);
@@ -137,7 +137,7 @@ final class RuleJudge {
     ToLongFunction<Map<String, String>> unsureNs =
         binding -> unsure.stream().mapToLong(each -> each.firstNs(binding)).min().orElseThrow();
     checkOpenMatches(unsureNs, gaps);
-    Tally tally = Tally.NONE;
+    OracleTally tally = OracleTally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
@@ -251,14 +251,14 @@ final class RuleJudge {
     return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
   }
 
-  private long firstGapNs(Predicate<History.PossibleGap> chosen) {
+  private long firstGapNs(Predicate<TenantHistory.PossibleGap> chosen) {
     long firstNs =
         events.stream()
             .filter(trace::mayBeTooUncertain)
             .mapToLong(TrueEvent::earliestNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    for (History.PossibleGap gap : tenant.history().possibleGaps()) {
+    for (TenantHistory.PossibleGap gap : tenant.history().possibleGaps()) {
       if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
         // A gap starts at the last promise in the log, which may be older than the last answer.
         Emission after = gap.after();

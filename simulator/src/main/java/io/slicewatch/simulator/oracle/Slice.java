@@ -28,7 +28,7 @@ final class Slice {
 
   Slice(List<TrueEvent> events, boolean inTrueTime) {
     this.events = events;
-    this.groups = Races.groups(events);
+    this.groups = RaceOracle.groups(events);
     this.inTrueTime = inTrueTime;
   }
 
@@ -74,8 +74,8 @@ final class Slice {
   Window around(long stepNs, LongUnaryOperator toClusterTime) {
     long reachNs = 0;
     for (List<TrueEvent> group : groups) {
-      if (Races.earliestNs(group) <= stepNs + reachNs) {
-        reachNs = Math.max(reachNs, 2 * (Races.latestNs(group) - Races.earliestNs(group)));
+      if (RaceOracle.earliestNs(group) <= stepNs + reachNs) {
+        reachNs = Math.max(reachNs, 2 * (RaceOracle.latestNs(group) - RaceOracle.earliestNs(group)));
       }
     }
     if (!inTrueTime) {

@@ -1,6 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.simulator.load.History;
+import io.slicewatch.simulator.load.TenantHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,11 +12,11 @@ import java.util.TreeMap;
  * here: they decide only where a gap begins and where the judged time ends.
  */
 final class TimeScale {
-  private final History history;
+  private final TenantHistory history;
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
 
-  TimeScale(List<TrueEvent> trace, History history) {
+  TimeScale(List<TrueEvent> trace, TenantHistory history) {
     this.history = history;
     for (TrueEvent event : trace) {
       long earlyNs = event.timeNs() - event.earliestNs();

@@ -3,7 +3,7 @@ package io.slicewatch.simulator.oracle;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
-import io.slicewatch.simulator.load.History;
+import io.slicewatch.simulator.load.TenantHistory;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.load.TenantRules;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class TrueTrace {
   /** The contract makes a gap of an event whose bound is over this. */
   private static final long MOST_ERROR_NS = 1_000_000_000;
 
-  private final History history;
+  private final TenantHistory history;
   private final ClockLimits limits;
   private final long[] stampsNs;
 

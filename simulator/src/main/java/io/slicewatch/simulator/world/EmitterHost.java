@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * emitters' calls that do not wait, and none while the host is paused or dead.
  */
 public final class EmitterHost implements Platform {
-  private final World world;
+  private final SimulatedWorld world;
   private final Host host;
   private final List<String> seeds;
   private final SplittableRandom random;
@@ -29,7 +29,7 @@ public final class EmitterHost implements Platform {
   private @Nullable Sender sender;
   private long senderLife;
 
-  public EmitterHost(World world, Host host, List<String> seeds) {
+  public EmitterHost(SimulatedWorld world, Host host, List<String> seeds) {
     this.world = world;
     this.host = host;
     this.seeds = seeds;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeContext implements Context {
   private static final long LOCAL_DELAY_NS = 5_000;
 
-  private final World world;
+  private final SimulatedWorld world;
   private final Host host;
   private final Address self;
   private final RandomGenerator random;
@@ -40,7 +40,7 @@ final class FakeContext implements Context {
   private long turnCpuNs;
 
   FakeContext(
-      World world,
+      SimulatedWorld world,
       Host host,
       Address self,
       RandomGenerator random,

@@ -28,7 +28,7 @@ public final class FakeDisk {
 
   private static final long FULL_RETRY_NS = 100_000_000;
 
-  private final World world;
+  private final SimulatedWorld world;
   private final RandomGenerator random;
   private final NavigableMap<String, StoredFile> files = new TreeMap<>();
   private final Map<String, StoredFile> deletedSinceSync = new TreeMap<>();
@@ -37,7 +37,7 @@ public final class FakeDisk {
   private int longestRead;
   private long capacityBytes = 100L << 30;
 
-  FakeDisk(World world, RandomGenerator random) {
+  FakeDisk(SimulatedWorld world, RandomGenerator random) {
     this.world = world;
     this.random = random;
   }

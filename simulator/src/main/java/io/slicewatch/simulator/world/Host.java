@@ -26,7 +26,7 @@ public final class Host {
   /** Whether the process has ended, and the kernel runs on and refuses connections. */
   boolean wasKilled;
 
-  private final World world;
+  private final SimulatedWorld world;
   private final int id;
   private final String endpoint;
   private final SplittableRandom random;
@@ -45,7 +45,7 @@ public final class Host {
   private boolean paused;
   private boolean hidesUnslewedClock;
 
-  Host(World world, int id, String endpoint) {
+  Host(SimulatedWorld world, int id, String endpoint) {
     this.world = world;
     this.id = id;
     this.endpoint = endpoint;

@@ -53,7 +53,7 @@ public final class Network {
   }
 
   Consumer<byte[]> frameObserver = _ -> {};
-  private final World world;
+  private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Map<Long, Link> links = new LinkedHashMap<>();
   private final Map<String, Host> endpoints = new HashMap<>();
@@ -66,7 +66,7 @@ public final class Network {
   private long minDelayNs = 100_000;
   private long maxDelayNs = 500_000;
 
-  Network(World world, RandomGenerator random) {
+  Network(SimulatedWorld world, RandomGenerator random) {
     this.world = world;
     this.random = random;
   }

@@ -9,7 +9,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ class KeyClaimsTest {
   private static final Post.Conflict REUSED = new Post.Conflict(Post.Conflict.Cause.KEY_REUSED, 0);
   private static final long KEY = 0;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
   private final Operator operator = new Operator(cluster);

@@ -21,7 +21,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.simulator.world.FakeConnection;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneRig implements Log {
   static final long MS = 1_000_000;
 
-  final World world = new World(7);
+  final SimulatedWorld world = new SimulatedWorld(7);
   final List<String> transcript = new ArrayList<>();
   final List<GapNotice> notices = new ArrayList<>();
   final List<Long> incarnations = new ArrayList<>();
@@ -218,7 +218,7 @@ final class LaneRig implements Log {
             own.sources(),
             own.rowBudget(),
             own.diskBudget(),
-            own.rightOfWay(),
+            own.cpuPriority(),
             reconnections);
     return new Lane(context, services, map, 0, new ParkedSources());
   }

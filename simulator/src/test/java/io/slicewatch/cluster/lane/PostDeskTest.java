@@ -11,7 +11,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ class PostDeskTest {
       "event tick(id: key) rule r per id { state s { on tick fail \"x\" } }";
   private static final Post.Busy BUSY = new Post.Busy("behind");
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
   private final Operator operator = new Operator(cluster);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class RetriesTest {
   private static final RuleSet RULES = RuleSet.compile("event tick(id: key)");
 
-  private static final Declarations NO_TYPES = new Declarations(List.of());
+  private static final DeclaredTypes NO_TYPES = new DeclaredTypes(List.of());
 
   private final LaneRig rig = new LaneRig();
 

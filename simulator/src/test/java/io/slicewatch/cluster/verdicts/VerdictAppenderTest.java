@@ -12,7 +12,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,10 +34,10 @@ class VerdictAppenderTest implements Log, Actor {
   private static final int SHARDS = 3;
   private static final int BATCH = 1000;
 
-  private final World world = new World(1);
+  private final SimulatedWorld world = new SimulatedWorld(1);
   private final Context context = world.addHost(0).spawn(Address.shard(0, 1), _ -> this);
   private final List<byte[]> entries = new ArrayList<>();
-  private final Runs runs = new Runs();
+  private final VerdictRuns runs = new VerdictRuns();
   private final BitSet stored = new BitSet();
   private final Map<Long, byte[]> unconfirmed = new HashMap<>();
   private VerdictAppender appender = lead(1);
@@ -216,7 +216,7 @@ class VerdictAppenderTest implements Log, Actor {
       }
       stored.set((int) verdict.idHigh());
     }
-    runs.add(Run.of(committed++, batch, 0), Long.MAX_VALUE);
+    runs.add(VerdictRun.of(committed++, batch, 0), Long.MAX_VALUE);
     appender.advance();
   }
 

@@ -3,8 +3,8 @@ package io.slicewatch.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +32,7 @@ class ConsensusTest {
   void oneNodeAcceptsNothingUntilASecondJoins() {
     try (ControlRig rig = ControlRig.started(1, 1, 1)) {
       rig.run(3);
-      assertThat(((Reply.NodeView) rig.ask(0, new Request.GetView())).notReady())
+      assertThat(((OperatorReply.NodeView) rig.ask(0, new OperatorRequest.GetView())).notReady())
           .contains("second node");
       int second = rig.join(0, "m1");
       rig.await("logs", 5, () -> !rig.map(0).logs().isEmpty() && rig.allReady());
@@ -91,7 +91,7 @@ class ConsensusTest {
       rig.host(1).losePower();
       rig.boot(1);
       rig.run(5);
-      assertThat(rig.ask(2, new Request.Vouch(1))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(2, new OperatorRequest.Vouch(1))).isInstanceOf(OperatorReply.Done.class);
       rig.await("logs reopen", 10, rig::allReady);
       assertThat(rig.map(1).settings().values()).containsKey("before");
     }
@@ -117,9 +117,9 @@ class ConsensusTest {
       List.of(0, 1).forEach(rig::boot);
       rig.run(5);
 
-      assertThat(rig.ask(0, new Request.Vouch(2))).isInstanceOf(Reply.Refused.class);
-      assertThat(rig.ask(0, new Request.Vouch(0))).isInstanceOf(Reply.Done.class);
-      assertThat(rig.ask(0, new Request.Vouch(1))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Vouch(2))).isInstanceOf(OperatorReply.Refused.class);
+      assertThat(rig.ask(0, new OperatorRequest.Vouch(0))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Vouch(1))).isInstanceOf(OperatorReply.Done.class);
       rig.set(0, "after");
       rig.await("logs that waited for either word", 10, rig::allReady);
     }
@@ -140,8 +140,8 @@ class ConsensusTest {
       rig.set(0, "before");
       rig.host(1).losePower();
       rig.run(5);
-      Reply reply = rig.ask(0, new Request.Join("host-1:7000", "m1", 1, 1L << 30));
-      assertThat(((Reply.Joined) reply).node()).isEqualTo(1);
+      OperatorReply reply = rig.ask(0, new OperatorRequest.Join("host-1:7000", "m1", 1, 1L << 30));
+      assertThat(((OperatorReply.Joined) reply).node()).isEqualTo(1);
       rig.host(1).disk().restore(FakeDisk.Image.EMPTY);
       rig.boot(1);
       rig.set(1, "after");
@@ -165,17 +165,17 @@ class ConsensusTest {
   @Test
   void anOverrideGoesOnWithoutTheMajorityAndIsRefusedWhileItRuns() {
     try (ControlRig rig = ControlRig.started(1, 4, 4)) {
-      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(0, 1))))
-          .isInstanceOf(Reply.Refused.class);
+      assertThat(rig.ask(3, new OperatorRequest.OverrideVoters(List.of(0, 1))))
+          .isInstanceOf(OperatorReply.Refused.class);
       rig.set(0, "before");
       rig.host(0).losePower();
       rig.host(1).losePower();
       rig.run(3);
       assertThat(rig.status(3).waits().getFirst().command()).endsWith("override 0 1");
-      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(1))))
-          .isInstanceOf(Reply.Refused.class);
-      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(0, 1))))
-          .isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(3, new OperatorRequest.OverrideVoters(List.of(1))))
+          .isInstanceOf(OperatorReply.Refused.class);
+      assertThat(rig.ask(3, new OperatorRequest.OverrideVoters(List.of(0, 1))))
+          .isInstanceOf(OperatorReply.Done.class);
       rig.set(3, "after");
       rig.boot(0);
       rig.boot(1);
@@ -236,7 +236,7 @@ class ConsensusTest {
     try (ControlRig rig = ControlRig.started(1, 2, 2)) {
       int follower = 1 - rig.status(0).leader();
       rig.host(follower).disk().setCapacity(0);
-      rig.send(0, new Request.SetValue("during", ""), _ -> {});
+      rig.send(0, new OperatorRequest.SetValue("during", ""), _ -> {});
       rig.run(3_600);
       rig.host(follower).disk().setCapacity(100L << 30);
 

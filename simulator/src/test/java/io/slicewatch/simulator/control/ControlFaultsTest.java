@@ -2,8 +2,8 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
@@ -47,7 +47,7 @@ class ControlFaultsTest {
       for (int step = 0; step < STEPS; step++) {
         for (int node : rig.running()) {
           String key = step + " at " + node;
-          rig.send(node, new Request.SetValue(key, ""), reply -> note(key, reply));
+          rig.send(node, new OperatorRequest.SetValue(key, ""), reply -> note(key, reply));
         }
         rig.run(random.nextBoolean() ? random.nextDouble(0.012) : random.nextDouble(2.5));
         disturb(rig, random, nodes);
@@ -65,8 +65,8 @@ class ControlFaultsTest {
     }
   }
 
-  private void note(String key, Reply reply) {
-    if (reply instanceof Reply.Done) {
+  private void note(String key, OperatorReply reply) {
+    if (reply instanceof OperatorReply.Done) {
       acknowledged.add(key);
     }
   }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
@@ -16,7 +16,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,14 +33,14 @@ import org.jspecify.annotations.Nullable;
 final class ControlRig implements AutoCloseable {
   private static final long CLUSTER_ID = 7;
 
-  final World world;
+  final SimulatedWorld world;
   private final Map<Integer, NodeConfig> configs = new TreeMap<>();
   private final Map<Long, ClusterMap> mapsByVersion = new HashMap<>();
   private long callers;
 
   /** Founds a cluster with its nodes spread over machines in turn, but does not run it yet. */
   ControlRig(long seed, int nodes, int machines) {
-    world = new World(seed);
+    world = new SimulatedWorld(seed);
     world.network().addObserver((_, _, message) -> checkAgreement(message));
     List<Member> members =
         IntStream.range(0, nodes).mapToObj(id -> member(id, "m" + id % machines)).toList();
@@ -103,8 +103,8 @@ final class ControlRig implements AutoCloseable {
   /** Adds a node on a machine, through a member, and returns its ID. */
   int join(int through, String machine) {
     Member next = member(configs.size(), machine);
-    Request join = new Request.Join(next.endpoint(), machine, next.cores(), next.memoryBytes());
-    Reply.Joined joined = (Reply.Joined) ask(through, join);
+    OperatorRequest join = new OperatorRequest.Join(next.endpoint(), machine, next.cores(), next.memoryBytes());
+    OperatorReply.Joined joined = (OperatorReply.Joined) ask(through, join);
     assertThat(joined.node()).isEqualTo(next.id());
     NodeConfig config = new NodeConfig(CLUSTER_ID, next, joined.seeds(), null);
     configs.put(next.id(), config);
@@ -164,7 +164,7 @@ final class ControlRig implements AutoCloseable {
     return Duration.ofNanos(world.elapsedNs() - startNs);
   }
 
-  void send(int node, Request request, Consumer<Reply> done) {
+  void send(int node, OperatorRequest request, Consumer<OperatorReply> done) {
     Address caller = new Address(node, Address.Kind.CALLER, callers++);
     host(node)
         .spawn(
@@ -178,26 +178,26 @@ final class ControlRig implements AutoCloseable {
 
                   @Override
                   public void receive(Address from, Message reply) {
-                    done.accept((Reply) reply);
+                    done.accept((OperatorReply) reply);
                     context.stop(caller);
                   }
                 });
   }
 
-  Reply ask(int node, Request request) {
-    List<Reply> replies = new ArrayList<>();
+  OperatorReply ask(int node, OperatorRequest request) {
+    List<OperatorReply> replies = new ArrayList<>();
     send(node, request, replies::add);
-    await("a reply to " + request, Request.PATIENCE_SECONDS + 1, () -> !replies.isEmpty());
+    await("a reply to " + request, OperatorRequest.PATIENCE_SECONDS + 1, () -> !replies.isEmpty());
     return replies.getFirst();
   }
 
   ControllerStatus status(int node) {
-    return (ControllerStatus) ask(node, new Request.GetStatus());
+    return (ControllerStatus) ask(node, new OperatorRequest.GetStatus());
   }
 
   /** Commits a value, which must succeed. */
   void set(int node, String key) {
-    assertThat(ask(node, new Request.SetValue(key, "set"))).isInstanceOf(Reply.Done.class);
+    assertThat(ask(node, new OperatorRequest.SetValue(key, "set"))).isInstanceOf(OperatorReply.Done.class);
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import org.junit.jupiter.api.Test;
 
 /** Clusters that are left with one machine. Nodes 0 and 2 are on m0, and node 1 is on m1. */
@@ -13,7 +13,7 @@ class OneMachineLeftTest {
     try (ControlRig rig = ControlRig.started(1, 3, 2)) {
       rig.run(10);
 
-      assertThat(rig.ask(0, new Request.Drain(1, false))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false))).isInstanceOf(OperatorReply.Done.class);
 
       rig.await("node 1 has left", 300, () -> rig.map(0).member(1) == null);
     }
@@ -26,7 +26,7 @@ class OneMachineLeftTest {
       rig.host(1).losePower();
       rig.run(30);
 
-      assertThat(rig.ask(0, new Request.Drain(1, false))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false))).isInstanceOf(OperatorReply.Done.class);
 
       rig.await("every log is open on running nodes", 300, rig::allReady);
     }

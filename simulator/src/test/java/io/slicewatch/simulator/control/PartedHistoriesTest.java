@@ -3,8 +3,8 @@ package io.slicewatch.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.consensus.RaftWire;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
@@ -73,8 +73,8 @@ class PartedHistoriesTest {
 
       for (int node : List.of(3, 4)) {
         assertThat(reasons(rig, node)).singleElement().asString().contains("stood down");
-        assertThat(rig.ask(node, new Request.SetValue("late", "")))
-            .isInstanceOf(Reply.Refused.class);
+        assertThat(rig.ask(node, new OperatorRequest.SetValue("late", "")))
+            .isInstanceOf(OperatorReply.Refused.class);
         assertThat(rig.map(node).settings().values()).containsKey("minority");
       }
       assertThat(rig.host(3).disk().paths()).isEqualTo(files);
@@ -123,7 +123,7 @@ class PartedHistoriesTest {
       List.of(0, 1, 2).forEach(node -> rig.host(node).losePower());
       List.of(1, 2).forEach(node -> rig.restartWith(node, backups.get(node)));
       rig.run(5);
-      List.of(1, 2).forEach(node -> rig.ask(1, new Request.Vouch(node, true)));
+      List.of(1, 2).forEach(node -> rig.ask(1, new OperatorRequest.Vouch(node, true)));
       rig.run(10);
       rig.set(1, "after the vouch");
 
@@ -148,7 +148,7 @@ class PartedHistoriesTest {
       rig.host(0).losePower();
       rig.restartWith(1, backup);
       rig.run(5);
-      assertThat(rig.ask(2, new Request.Vouch(1, true))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(2, new OperatorRequest.Vouch(1, true))).isInstanceOf(OperatorReply.Done.class);
       rig.run(10);
 
       rig.boot(0);
@@ -163,7 +163,7 @@ class PartedHistoriesTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);
       List.of(1, 2).forEach(node -> rig.host(node).losePower());
-      rig.send(0, new Request.SetValue("never committed", ""), _ -> {});
+      rig.send(0, new OperatorRequest.SetValue("never committed", ""), _ -> {});
       rig.run(3);
       rig.host(0).losePower();
       rig.boot(2);
@@ -328,7 +328,7 @@ class PartedHistoriesTest {
     List.of("m3", "m4", "m5").forEach(machine -> rig.join(1, machine));
     rig.run(5);
     for (int old : List.of(1, 2)) {
-      assertThat(rig.ask(3, new Request.Drain(old, false))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(3, new OperatorRequest.Drain(old, false))).isInstanceOf(OperatorReply.Done.class);
       rig.await("a drain", 90, () -> rig.map(3).member(old) == null);
       rig.host(old).losePower();
     }
@@ -348,8 +348,8 @@ class PartedHistoriesTest {
   }
 
   private static void override(ControlRig rig, int through, Integer... gone) {
-    assertThat(rig.ask(through, new Request.OverrideVoters(List.of(gone))))
-        .isInstanceOf(Reply.Done.class);
+    assertThat(rig.ask(through, new OperatorRequest.OverrideVoters(List.of(gone))))
+        .isInstanceOf(OperatorReply.Done.class);
     rig.run(5);
   }
 

@@ -3,9 +3,9 @@ package io.slicewatch.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Reply.RuleOutcome;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -27,8 +27,8 @@ class RuleChangesTest {
         .formatted(name, event, seconds);
   }
 
-  private static Reply apply(ControlRig rig, String text, boolean dryRun) {
-    return rig.ask(1, new Request.ApplyRules(Map.of("all.rules", text), false, dryRun));
+  private static OperatorReply apply(ControlRig rig, String text, boolean dryRun) {
+    return rig.ask(1, new OperatorRequest.ApplyRules(Map.of("all.rules", text), false, dryRun));
   }
 
   @Test
@@ -40,12 +40,12 @@ class RuleChangesTest {
           false);
       List<Change> before = rig.map(1).changes();
 
-      Reply.Refused refused = (Reply.Refused) apply(rig, EVENTS + rule("kept", "c", 1), false);
+      OperatorReply.Refused refused = (OperatorReply.Refused) apply(rig, EVENTS + rule("kept", "c", 1), false);
       assertThat(refused.retry()).isFalse();
       assertThat(refused.message()).contains("all.rules:2");
 
       String next = EVENTS + rule("kept", "a", 1) + rule("edited", "a", 2) + rule("new", "b", 1);
-      assertThat(((Reply.Applied) apply(rig, next, true)).rules())
+      assertThat(((OperatorReply.Applied) apply(rig, next, true)).rules())
           .extracting(RuleOutcome::kind)
           .containsExactly(
               RuleOutcome.Kind.UNCHANGED,
@@ -69,13 +69,13 @@ class RuleChangesTest {
               from.node() == sleeper && message instanceof ControlMessage.Forward);
       Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
       // The first keeps the node's desk busy, so that the second has not begun when it is paused.
-      rig.send(sleeper, new Request.ApplyRules(older, false, false), _ -> {});
-      rig.send(sleeper, new Request.ApplyRules(older, false, false), _ -> {});
+      rig.send(sleeper, new OperatorRequest.ApplyRules(older, false, false), _ -> {});
+      rig.send(sleeper, new OperatorRequest.ApplyRules(older, false, false), _ -> {});
       rig.run(0.1);
       rig.host(sleeper).pause();
       rig.run(25);
-      assertThat(rig.ask(other, new Request.ApplyRules(newer, false, false)))
-          .isInstanceOf(Reply.Applied.class);
+      assertThat(rig.ask(other, new OperatorRequest.ApplyRules(newer, false, false)))
+          .isInstanceOf(OperatorReply.Applied.class);
 
       rig.world.network().setFilter((_, _, _) -> false);
       rig.host(sleeper).resume();
@@ -96,10 +96,10 @@ class RuleChangesTest {
               from.node() == slow && message instanceof ControlMessage.Forward);
       Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
       Map<String, String> newer = Map.of("all.rules", EVENTS + rule("r", "a", 20));
-      rig.send(slow, new Request.ApplyRules(older, false, false), _ -> {});
+      rig.send(slow, new OperatorRequest.ApplyRules(older, false, false), _ -> {});
       rig.run(1);
-      rig.ask(other, new Request.ApplyRules(older, false, false));
-      rig.ask(other, new Request.ApplyRules(newer, false, false));
+      rig.ask(other, new OperatorRequest.ApplyRules(older, false, false));
+      rig.ask(other, new OperatorRequest.ApplyRules(newer, false, false));
 
       rig.world.network().setFilter((_, _, _) -> false);
       rig.run(10);
@@ -118,15 +118,15 @@ class RuleChangesTest {
       assertThat(
               rig.ask(
                   1,
-                  new Request.ApplyRules(
+                  new OperatorRequest.ApplyRules(
                       newer, List.of(), false, false, false, seen, Author.OPERATOR)))
-          .isInstanceOf(Reply.Applied.class);
+          .isInstanceOf(OperatorReply.Applied.class);
       assertThat(
               rig.ask(
                   2,
-                  new Request.ApplyRules(
+                  new OperatorRequest.ApplyRules(
                       older, List.of(), false, false, false, seen, Author.OPERATOR)))
-          .isInstanceOf(Reply.Refused.class);
+          .isInstanceOf(OperatorReply.Refused.class);
       assertThat(rig.map(1).inForce().ruleFiles()).isEqualTo(newer);
     }
   }
@@ -134,17 +134,17 @@ class RuleChangesTest {
   @Test
   void filesThatAreAppliedAtOnceThroughDifferentNodesAllStay() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
-      List<Reply> replies = new ArrayList<>();
+      List<OperatorReply> replies = new ArrayList<>();
       for (int team = 0; team < 9; team++) {
         Map<String, String> file = Map.of("t" + team + ".rules", EVENTS + rule("r" + team, "a", 1));
-        rig.send(team % 3, new Request.ApplyRules(file, false, false), replies::add);
+        rig.send(team % 3, new OperatorRequest.ApplyRules(file, false, false), replies::add);
       }
       rig.await("every reply", 20, () -> replies.size() == 9);
       rig.run(1);
 
       assertThat(rig.map(1).inForce().ruleFiles()).hasSize(9);
-      for (Reply reply : replies) {
-        assertThat(((Reply.Applied) reply).rules())
+      for (OperatorReply reply : replies) {
+        assertThat(((OperatorReply.Applied) reply).rules())
             .filteredOn(outcome -> outcome.kind() != RuleOutcome.Kind.UNCHANGED)
             .extracting(RuleOutcome::kind)
             .containsExactly(RuleOutcome.Kind.ADDED);
@@ -155,13 +155,13 @@ class RuleChangesTest {
   @Test
   void aChangeOutlivesItsLeaderAndIsMadeOnce() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
-      List<Reply> replies = new ArrayList<>();
+      List<OperatorReply> replies = new ArrayList<>();
       Map<String, String> files = Map.of("all.rules", EVENTS + rule("r", "a", 1));
-      rig.send(1, new Request.ApplyRules(files, false, false), replies::add);
+      rig.send(1, new OperatorRequest.ApplyRules(files, false, false), replies::add);
       rig.await("the change has begun", 1, () -> rig.map(0).changes().size() == 2);
       rig.host(0).losePower();
       rig.await("a reply", 10, () -> !replies.isEmpty());
-      assertThat(((Reply.Applied) replies.getFirst()).change()).isEqualTo(1);
+      assertThat(((OperatorReply.Applied) replies.getFirst()).change()).isEqualTo(1);
       assertThat(rig.map(1).inForce().ruleFiles()).isEqualTo(files);
     }
   }
@@ -170,9 +170,9 @@ class RuleChangesTest {
   void aReplacedVersionWithNoInstancesIsRetiredAndARepeatedApplyStillNamesTheEdit() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       apply(rig, EVENTS + rule("r", "a", 1), false);
-      Reply.Applied first = (Reply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
+      OperatorReply.Applied first = (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       rig.run(40);
-      Reply.Applied repeat = (Reply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
+      OperatorReply.Applied repeat = (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       assertThat(repeat.change()).isEqualTo(first.change());
       assertThat(repeat.effectiveNs()).isEqualTo(first.effectiveNs());
       List<RuleVersion> versions = new Programs().latest(rig.map(0)).rulesNamed("r");

@@ -1,6 +1,6 @@
 package io.slicewatch.simulator.control;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.consensus.RaftWire;
 import io.slicewatch.simulator.world.Network;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +22,7 @@ class StuckElectionTest {
           from.node() == old
               || to.node() == old
               || (message instanceof RaftWire.Vote vote && !vote.trial()));
-      rig.send(old, new Request.SetValue("key", "value"), _ -> {});
+      rig.send(old, new OperatorRequest.SetValue("key", "value"), _ -> {});
       // A candidate dies just as it is voted for, and the network is perfect from then on.
       network.addObserver((_, to, message) -> {
         if (message instanceof RaftWire.Vote(var header, boolean trial, boolean granted)

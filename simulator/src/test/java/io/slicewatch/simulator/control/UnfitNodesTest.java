@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -68,7 +68,7 @@ class UnfitNodesTest {
       rig.run(20);
       strike(rig.host(2).disk(), Fault.NO_ROOM_FOR_CHECKPOINTS);
 
-      assertThat(rig.ask(0, new Request.Drain(3, false))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(3, false))).isInstanceOf(OperatorReply.Done.class);
 
       rig.await(
           "both are empty", 90, () -> rig.map(0).member(3) == null && holdsNothing(rig.map(0), 2));

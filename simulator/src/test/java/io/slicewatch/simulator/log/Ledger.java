@@ -8,7 +8,7 @@ import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ final class Ledger {
   /**
    * Reads the log through the primary that committed last, and tells whether all of it came back.
    */
-  boolean readsBack(World world, long from) {
+  boolean readsBack(SimulatedWorld world, long from) {
     long end = size();
     AtomicLong next = new AtomicLong(from);
     for (int attempt = 0; attempt < 200 && next.get() < end; attempt++) {

@@ -19,7 +19,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ final class LogRig {
     LogOwner create(Context context, NodeServices services, ClusterMap map);
   }
 
-  final World world;
+  final SimulatedWorld world;
   private final int log;
   private final Owners owners;
   private final List<Integer> nodes;
@@ -48,7 +48,7 @@ final class LogRig {
   private ClusterMap map;
 
   LogRig(long seed, int nodeCount, int log, Settings settings, Owners owners) {
-    this.world = new World(seed);
+    this.world = new SimulatedWorld(seed);
     this.log = log;
     this.owners = owners;
     this.nodes = IntStream.range(0, nodeCount).boxed().toList();

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -75,14 +75,14 @@ class EditsAndMemoryTest {
     shop.emit("pay", Map.of("id", "twice"));
     int fitting = 15;
     for (int number = 0; number < fitting; number++) {
-      assertThat(applyDeadline(number)).isInstanceOf(Reply.Applied.class);
+      assertThat(applyDeadline(number)).isInstanceOf(OperatorReply.Applied.class);
       rig.run(1);
       shop.emit("e", Map.of("id", "open-" + number));
       rig.run(1);
     }
 
     assertThat(applyDeadline(fitting))
-        .isInstanceOf(Reply.Refused.class)
+        .isInstanceOf(OperatorReply.Refused.class)
         .asString()
         .contains("replaced versions");
 
@@ -91,7 +91,7 @@ class EditsAndMemoryTest {
     }
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(30);
-    assertThat(applyDeadline(fitting)).isInstanceOf(Reply.Applied.class);
+    assertThat(applyDeadline(fitting)).isInstanceOf(OperatorReply.Applied.class);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
   }
 
@@ -115,13 +115,13 @@ class EditsAndMemoryTest {
     String rule = "rule r%d per id { " + body + " }\n";
     String text = IntStream.range(0, RULES).mapToObj(rule::formatted).collect(joining());
     return rig.operator
-        .await(new Request.ApplyRules(Map.of("edited", text), fresh, false))
+        .await(new OperatorRequest.ApplyRules(Map.of("edited", text), fresh, false))
         .orElseThrow();
   }
 
   private void edit(int number) {
     assertThat(apply("expect e at most 5 times in any " + (1000 + number) + "ms", false))
-        .isInstanceOf(Reply.Applied.class);
+        .isInstanceOf(OperatorReply.Applied.class);
     rig.play(20, 1, i -> shop.emit("e", Map.of("id", number + "-" + i / 2)));
     NodeAgent agent = (NodeAgent) requireNonNull(rig.world.host(0).actor(Address.agent(0)));
     programs.add(

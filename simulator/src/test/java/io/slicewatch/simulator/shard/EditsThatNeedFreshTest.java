@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.load.Application;
 import java.util.Map;
@@ -30,13 +30,13 @@ class EditsThatNeedFreshTest {
 
       assertThat(edit(rig, RULES, false))
           .isInstanceOfSatisfying(
-              Reply.Refused.class,
+              OperatorReply.Refused.class,
               refused -> assertThat(refused.message()).contains("edit of cards", "--fresh"));
       bank.emit("use", CARD);
       rig.run(35);
 
       assertThat(rig.violated("cards", "card")).containsExactly("c");
-      assertThat(edit(rig, RULES, false)).isInstanceOf(Reply.Applied.class);
+      assertThat(edit(rig, RULES, false)).isInstanceOf(OperatorReply.Applied.class);
     }
   }
 
@@ -45,7 +45,7 @@ class EditsThatNeedFreshTest {
     try (ShardRig rig = new ShardRig(RULES)) {
       rig.source("bank", "use").emit("use", CARD);
 
-      assertThat(edit(rig, RULES, true)).isInstanceOf(Reply.Applied.class);
+      assertThat(edit(rig, RULES, true)).isInstanceOf(OperatorReply.Applied.class);
     }
   }
 
@@ -55,7 +55,7 @@ class EditsThatNeedFreshTest {
     try (ShardRig rig = new ShardRig(minted)) {
       rig.source("bank", "use").emit("use", CARD);
 
-      assertThat(edit(rig, minted, false)).isInstanceOf(Reply.Applied.class);
+      assertThat(edit(rig, minted, false)).isInstanceOf(OperatorReply.Applied.class);
     }
   }
 
@@ -74,12 +74,12 @@ class EditsThatNeedFreshTest {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
 
-      assertThat(rig.operator.await(new Request.ApplyRules(slower, false, false)).orElseThrow())
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, false, false)).orElseThrow())
           .isInstanceOfSatisfying(
-              Reply.Refused.class,
+              OperatorReply.Refused.class,
               refused -> assertThat(refused.message()).contains("repeating timer", "--fresh"));
-      assertThat(rig.operator.await(new Request.ApplyRules(slower, true, false)).orElseThrow())
-          .isInstanceOf(Reply.Applied.class);
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, true, false)).orElseThrow())
+          .isInstanceOf(OperatorReply.Applied.class);
       rig.run(5);
       int told = rig.subscriber.verdicts().size();
       bank.emit("use", Map.of("account", "a", "card", "later"));
@@ -92,6 +92,6 @@ class EditsThatNeedFreshTest {
 
   private static Message edit(ShardRig rig, String rules, boolean fresh) {
     Map<String, String> files = Map.of("all", rules.replace("1m", "2m"));
-    return rig.operator.await(new Request.ApplyRules(files, fresh, false)).orElseThrow();
+    return rig.operator.await(new OperatorRequest.ApplyRules(files, fresh, false)).orElseThrow();
   }
 }

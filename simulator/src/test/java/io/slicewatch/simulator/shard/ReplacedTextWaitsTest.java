@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
@@ -25,13 +25,13 @@ class ReplacedTextWaitsTest {
   void itOutlastsAnOutageThatIsLongerThanTheRetentionAndStopsOnceItHasReported() {
     try (ShardRig rig = new ShardRig(RULES)) {
       long retentionNs = Duration.ofSeconds(RETENTION_S).toNanos();
-      rig.operator.await(new Request.SetValue(Retention.AGE_KEY, Long.toString(retentionNs)));
+      rig.operator.await(new OperatorRequest.SetValue(Retention.AGE_KEY, Long.toString(retentionNs)));
       Application captures = rig.source("captures", "capture");
       rig.source("holds", "hold").emit("hold", Map.of("id", "h"));
       Map<String, String> edited = Map.of("all", RULES.replace("20s", "10s"));
-      assertThat(rig.operator.await(new Request.ApplyRules(edited, false, false)))
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(edited, false, false)))
           .get()
-          .isInstanceOf(Reply.Applied.class);
+          .isInstanceOf(OperatorReply.Applied.class);
       rig.run(5);
       rig.world.network().isolate(captures.host().id());
       rig.await(() -> rig.inconclusive().stream().anyMatch(Verdict::suspect));

@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
@@ -74,7 +74,7 @@ class RunawayRuleTest {
     int logNode = rig.cluster.map().log(LogChain.VERDICTS).primary().node();
     // No message is lost inside a node.
     for (int choice = 0; rig.copies().stream().anyMatch(copy -> copy.node() == logNode); choice++) {
-      rig.shuffle(Request.Shuffle.Move.MOVE_SHARD, choice);
+      rig.shuffle(OperatorRequest.Shuffle.Move.MOVE_SHARD, choice);
       rig.run(1);
       rig.await(rig::isSettled);
     }
@@ -97,9 +97,9 @@ class RunawayRuleTest {
   void itsRemovalStopsItWhereItIsWithOneGapFromEveryCopy() {
     rig.run(120);
 
-    assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false)))
+    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", SOUND), false, false)))
         .get()
-        .isInstanceOf(Reply.Applied.class);
+        .isInstanceOf(OperatorReply.Applied.class);
     rig.run(6);
     rig.world.network().setFilter((_, _, _) -> false);
     rig.world.runUntil(

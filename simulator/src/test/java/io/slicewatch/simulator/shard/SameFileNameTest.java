@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.simulator.load.Application;
@@ -37,11 +37,11 @@ class SameFileNameTest {
     assertRefused(
         apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
     assertRefused(
-        ask(new Request.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
+        ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
     rig.run(35);
 
     assertThat(rig.violated("settled", "id")).containsExactly("h");
-    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(Reply.Applied.class);
+    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(OperatorReply.Applied.class);
   }
 
   @Test
@@ -58,39 +58,39 @@ class SameFileNameTest {
         .network()
         .setFilter((from, _, message) -> message instanceof ShardStatus && from.node() == silent);
 
-    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(Reply.Applied.class);
+    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(OperatorReply.Applied.class);
   }
 
   @Test
   void pruningReplacesItAllTheSame() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertThat(ask(new Request.ApplyRules(Map.of("all", SECOND), List.of(), true, false, false)))
-        .isInstanceOf(Reply.Applied.class);
+    assertThat(ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), List.of(), true, false, false)))
+        .isInstanceOf(OperatorReply.Applied.class);
   }
 
   @Test
   void rulesMayMoveToAnotherFileAndAnEditMayDropOne() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertThat(apply(Map.of("all", SECOND, "bank", FIRST))).isInstanceOf(Reply.Applied.class);
+    assertThat(apply(Map.of("all", SECOND, "bank", FIRST))).isInstanceOf(OperatorReply.Applied.class);
     String other = "event ask(id: key) rule asked per id { expect ask at most once }";
-    assertThat(apply(Map.of("bank", FIRST + other))).isInstanceOf(Reply.Applied.class);
-    assertThat(apply(Map.of("bank", other))).isInstanceOf(Reply.Applied.class);
+    assertThat(apply(Map.of("bank", FIRST + other))).isInstanceOf(OperatorReply.Applied.class);
+    assertThat(apply(Map.of("bank", other))).isInstanceOf(OperatorReply.Applied.class);
   }
 
   private Message apply(Map<String, String> files) {
-    return ask(new Request.ApplyRules(files, false, false));
+    return ask(new OperatorRequest.ApplyRules(files, false, false));
   }
 
-  private Message ask(Request request) {
+  private Message ask(OperatorRequest request) {
     return rig.operator.await(request).orElseThrow();
   }
 
   private void assertRefused(Message reply, String words) {
     assertThat(reply)
         .isInstanceOfSatisfying(
-            Reply.Refused.class,
+            OperatorReply.Refused.class,
             refused -> {
               assertThat(refused.message()).contains(words);
               assertThat(refused.retry()).isFalse();

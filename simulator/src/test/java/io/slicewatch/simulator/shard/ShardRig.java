@@ -2,9 +2,9 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.cluster.control.Request.Shuffle.Move;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
@@ -16,9 +16,9 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,9 +34,9 @@ final class ShardRig implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int STEPS_PER_SECOND = 50;
 
-  final World world = new World(1);
+  final SimulatedWorld world = new SimulatedWorld(1);
   final SimulatedCluster cluster;
-  final Subscriber subscriber;
+  final SimulatedSubscriber subscriber;
   final Operator operator;
   private final Program program;
   private final Map<Integer, Long> endByLane = new HashMap<>();
@@ -48,7 +48,7 @@ final class ShardRig implements AutoCloseable {
   ShardRig(String rules, Shape shape) {
     program = Program.of(RuleSet.compile(rules));
     cluster = new SimulatedCluster(world, shape, Map.of("all", rules));
-    subscriber = new Subscriber(cluster);
+    subscriber = new SimulatedSubscriber(cluster);
     operator = new Operator(cluster);
     world
         .network()
@@ -98,9 +98,9 @@ final class ShardRig implements AutoCloseable {
   }
 
   void shuffle(Move move, long choice) {
-    assertThat(operator.await(new Request.Shuffle(move, choice)))
+    assertThat(operator.await(new OperatorRequest.Shuffle(move, choice)))
         .get()
-        .isInstanceOf(Reply.Done.class);
+        .isInstanceOf(OperatorReply.Done.class);
   }
 
   List<ShardCopy> copies() {

@@ -7,7 +7,7 @@ import static io.slicewatch.wire.FieldType.TEXT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -411,7 +411,7 @@ class ShardTest {
       rig.source("old", "hold").emit("hold", Map.of("j", "j1", "k", "k1"));
       rig.run(2);
       rig.operator.await(
-          new Request.ApplyRules(Map.of("all", rules.formatted("", "k")), true, false));
+          new OperatorRequest.ApplyRules(Map.of("all", rules.formatted("", "k")), true, false));
       Field key = new Field("k", KEY);
       Application app =
           rig.source("new", List.of(EventSchema.of("hold", key), EventSchema.of("pay", key)));

@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
@@ -61,10 +61,10 @@ class SuspendedRuleTest {
 
   @Test
   void itsPastIsAGapOnceItIsResumed() {
-    assertThat(rig.operator.await(new Request.SuspendRules(List.of("once"), false))).isPresent();
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), false))).isPresent();
     shop.emit("open", Map.of("id", "a"));
     rig.run(2);
-    assertThat(rig.operator.await(new Request.SuspendRules(List.of("once"), true))).isPresent();
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), true))).isPresent();
     rig.run(5);
 
     assertThat(rig.inconclusive())
@@ -85,14 +85,14 @@ class SuspendedRuleTest {
   }
 
   private void suspend(boolean resume) {
-    assertThat(rig.operator.await(new Request.SuspendRules(List.of("settled"), resume)))
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("settled"), resume)))
         .get()
-        .isInstanceOf(Reply.Done.class);
+        .isInstanceOf(OperatorReply.Done.class);
   }
 
   private void apply(String text) {
-    assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", text), false, false)))
+    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", text), false, false)))
         .get()
-        .isInstanceOf(Reply.Applied.class);
+        .isInstanceOf(OperatorReply.Applied.class);
   }
 }

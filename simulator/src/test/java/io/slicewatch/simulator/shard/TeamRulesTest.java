@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.runtime.Message;
@@ -75,9 +75,9 @@ class TeamRulesTest {
 
     Message reply = apply("cards", text, false);
 
-    assertThat(((Reply.Applied) reply).rules())
-        .filteredOn(Reply.RuleOutcome::pastIsGap)
-        .extracting(Reply.RuleOutcome::rule)
+    assertThat(((OperatorReply.Applied) reply).rules())
+        .filteredOn(OperatorReply.RuleOutcome::pastIsGap)
+        .extracting(OperatorReply.RuleOutcome::rule)
         .containsExactly("cards.once");
   }
 
@@ -122,8 +122,8 @@ class TeamRulesTest {
   @ParameterizedTest
   @ValueSource(strings = {"instances=150", "steps=15"})
   void aTeamThatStaysOverItsQuotaLosesOnlyItsDearestRule(String quota) {
-    rig.operator.await(new Request.SetValue(TeamSettings.key("cards"), quota));
-    rig.operator.await(new Request.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
+    rig.operator.await(new OperatorRequest.SetValue(TeamSettings.key("cards"), quota));
+    rig.operator.await(new OperatorRequest.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
     applied(
         "cards",
         SETTLED.formatted("1h") + "rule once per id { expect capture at most once in any 1h }");
@@ -144,14 +144,14 @@ class TeamRulesTest {
     assertThat(rig.violated("cards.once", "id")).containsExactly("twice");
   }
 
-  private Reply.Applied applied(String team, String text) {
+  private OperatorReply.Applied applied(String team, String text) {
     Message reply = apply(team, text);
-    assertThat(reply).isInstanceOf(Reply.Applied.class);
-    return (Reply.Applied) reply;
+    assertThat(reply).isInstanceOf(OperatorReply.Applied.class);
+    return (OperatorReply.Applied) reply;
   }
 
   private String refusal(String team, String text) {
-    return ((Reply.Refused) apply(team, text)).message();
+    return ((OperatorReply.Refused) apply(team, text)).message();
   }
 
   private Message apply(String team, String text) {
@@ -162,7 +162,7 @@ class TeamRulesTest {
     Map<String, String> files = Map.of(TeamNames.fileOf(team, "main.rules"), text);
     return rig.operator
         .await(
-            new Request.ApplyRules(
+            new OperatorRequest.ApplyRules(
                 files, List.of(), true, isFresh, false, null, new Author(team, "")))
         .orElseThrow();
   }

@@ -3,8 +3,8 @@ package io.slicewatch.simulator.shard;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.cluster.control.Request.Shuffle.Move;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
@@ -69,7 +69,7 @@ class ThrowingRuleTest {
         .extracting(Verdict::message)
         .doesNotContain("never closed");
 
-    rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false));
+    rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", SOUND), false, false));
     rig.run(20);
     assertThat(phases()).containsOnly("running");
     assertThat(gapsOfAHold()).isEmpty();

@@ -2,7 +2,7 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import java.time.Duration;
@@ -77,7 +77,7 @@ class TimelinessTest {
     long[] tasks = {0};
     boolean[] isApplied = {false};
     rig.operator.request(
-        new Request.ApplyRules(Map.of("all", RULES + rule), true, false), _ -> isApplied[0] = true);
+        new OperatorRequest.ApplyRules(Map.of("all", RULES + rule), true, false), _ -> isApplied[0] = true);
     rig.await(() -> ++tasks[0] > 0 && isApplied[0]);
     source.emit("pay", Map.of("id", name));
     rig.await(() -> ++tasks[0] > 0 && rig.violated(name, "id").contains(name));

@@ -2,8 +2,8 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
@@ -44,9 +44,9 @@ class WaitingVerdictsTest {
       rig.play(KEYS, 1, i -> source.emit("arm", Map.of("id", LONG_KEY + i)));
       rig.run(2);
       String once = CALM + NAGGING.replace("\" -> armed", "\" -> done");
-      assertThat(rig.operator.await(new Request.ApplyRules(Map.of("all", once), true, false)))
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", once), true, false)))
           .get()
-          .isNotInstanceOf(Reply.Refused.class);
+          .isNotInstanceOf(OperatorReply.Refused.class);
       rig.run(2);
 
       assertThat(rig.total(ShardStatus::unpublishedVerdicts) * LONG_KEY.length())

@@ -11,7 +11,7 @@ import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.traces.Declarations;
@@ -22,7 +22,7 @@ import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TraceReader;
 import io.slicewatch.traces.TraceSorter;
 import io.slicewatch.traces.TraceSummary;
-import io.slicewatch.traces.Workers;
+import io.slicewatch.traces.ParallelTasks;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -123,7 +123,7 @@ public final class TraceCheck {
   public Result run(TraceInput input, VerdictSink sink) {
     Declarations declared =
         new Declarations(
-            program.declaredTypes().stream().map(EventType::declaration).toList(), options);
+            program.declaredTypes().stream().map(RoutedType::declaration).toList(), options);
     try {
       TraceSummary trace =
           new TraceReader(input, declared, sources, false).read(resources, new Sorting(input));
@@ -171,7 +171,7 @@ public final class TraceCheck {
     public void start(Events sample, boolean isLarge) {
       lookAlikes =
           LookAlikes.in(
-              sample, program.declaredTypes().stream().map(EventType::schema).toList(), rules);
+              sample, program.declaredTypes().stream().map(RoutedType::schema).toList(), rules);
       long bytes = input.expectedBytes();
       long rangeBytes = BYTES_FOR_A_RANGE + BYTES_FOR_A_RULE * program.rules().size();
       long wanted = bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / rangeBytes, MAX_RANGES);
@@ -246,7 +246,7 @@ public final class TraceCheck {
             waiting.clear();
           }
         };
-    Workers others = new Workers();
+    ParallelTasks others = new ParallelTasks();
     for (int thread = 1; thread < Math.min(rangeCount, resources.threads()); thread++) {
       others.start("engine-" + thread, work);
     }

@@ -7,7 +7,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -35,7 +35,7 @@ public final class AlertExport {
   private final RuleSet ruleSet;
   private final Rule rule;
   private final Map<String, String> binding = new LinkedHashMap<>();
-  private final Times times = new Times(TraceOptions.DEFAULT);
+  private final TimeParser times = new TimeParser(TraceOptions.DEFAULT);
   private final StringBuilder steps = new StringBuilder();
   private long nowNs;
 
@@ -150,7 +150,7 @@ public final class AlertExport {
         .fieldByParameter()
         .forEach((parameter, field) -> known.put(field, binding.getOrDefault(parameter, "any")));
     fields.forEachEntry((field, value) -> known.put(field, value.asString("")));
-    Set<String> needed = Needs.fields(List.of(rule), ruleSet.event(trigger.event()));
+    Set<String> needed = NeededFields.fields(List.of(rule), ruleSet.event(trigger.event()));
     StringJoiner values = new StringJoiner(", ", "(", ")");
     StringJoiner unknown = new StringJoiner(", ", "; fill in ", "").setEmptyValue("");
     for (EventSchema.Field field : ruleSet.event(trigger.event()).declaredFields()) {

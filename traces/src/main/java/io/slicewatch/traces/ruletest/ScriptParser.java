@@ -15,7 +15,7 @@ import io.slicewatch.rules.syntax.TermParser;
 import io.slicewatch.rules.syntax.Token;
 import io.slicewatch.rules.syntax.Token.Kind;
 import io.slicewatch.rules.syntax.Tokens;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -157,7 +157,7 @@ public final class ScriptParser {
   private long time() {
     Token text = tokens.expect(Kind.STRING, "a time", "write at \"2027-01-04T10:00:00Z\"");
     try {
-      return new Times(TraceOptions.DEFAULT).parse(text.text());
+      return new TimeParser(TraceOptions.DEFAULT).parse(text.text());
     } catch (DateTimeException e) {
       throw tokens.abandon(text, "the test starts at a value " + e.getMessage(), "");
     }
@@ -216,7 +216,7 @@ public final class ScriptParser {
     }
     List<String> fields = type.declaredFields().stream().map(EventSchema.Field::name).toList();
     Map<String, Argument> given = arguments("a field of " + name.describe(), fields);
-    Set<String> needed = Needs.fields(rules, type);
+    Set<String> needed = NeededFields.fields(rules, type);
     ByteWriter encoded = new ByteWriter(64);
     for (EventSchema.Field field : type.fields()) {
       Argument argument = given.get(field.name());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}.
  * Any other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as
- * {@link Steadiness} allows. Every step must fit the {@link Budget}. Lag is never a reason for a
+ * {@link MoveRateLimit} allows. Every step must fit the {@link MoveBudget}. Lag is never a reason for a
  * step: it shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
@@ -47,10 +47,10 @@ public final class Balancer {
   /** A step, and the fall in cost that it brings beyond its price. */
   private record Step(double gain, Runnable take) {}
 
-  private final Plan plan;
+  private final MovePlan plan;
   private final Loads loads;
   private final Cost cost;
-  private final Budget budget;
+  private final MoveBudget budget;
   private final Cuts cuts;
   private final LaneSpreader lanes;
   private final List<Range> ranges;
@@ -58,7 +58,7 @@ public final class Balancer {
   private int count;
   private boolean movedLog;
 
-  private Balancer(Plan plan) {
+  private Balancer(MovePlan plan) {
     this.plan = plan;
     this.loads = plan.loads;
     this.cost = plan.cost;
@@ -71,7 +71,7 @@ public final class Balancer {
   }
 
   /** Adds to a plan what can be started now. */
-  public static void balance(Plan plan) {
+  public static void balance(MovePlan plan) {
     if (!plan.hasAPair()) {
       return;
     }
@@ -88,7 +88,7 @@ public final class Balancer {
   }
 
   /** Adds to a plan only the cuts that a jump in the load calls for. */
-  public static void cutOversized(Plan plan) {
+  public static void cutOversized(MovePlan plan) {
     if (plan.hasAPair()) {
       new Balancer(plan).cutOversized();
     }

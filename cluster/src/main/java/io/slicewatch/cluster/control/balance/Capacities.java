@@ -73,7 +73,7 @@ final class Capacities {
         double before = shares.getOrDefault(node, 1.0);
         double seen =
             each.getValue()
-                / Budget.USABLE_SHARE
+                / MoveBudget.USABLE_SHARE
                 / Objects.requireNonNull(map.member(node)).cores();
         shares.put(node, Math.max(LEAST_SHARE, Math.clamp(seen, before / 2, before)));
         shrunk |= shares.getOrDefault(node, 1.0) < before * (1 - CLEAR_DIFFERENCE);

@@ -61,7 +61,7 @@ final class Cuts {
         2 * ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
     double laneCores = loads.lanes().values().stream().mapToDouble(lane -> lane.cpuCores()).sum();
     double threads = Math.max(2 * ranges.size(), meanCores * nodes.size());
-    this.leastCoresWorthCutting = (shardCores + laneCores) / threads / Budget.USABLE_SHARE;
+    this.leastCoresWorthCutting = (shardCores + laneCores) / threads / MoveBudget.USABLE_SHARE;
     this.mostRows = mostRows(nodes);
     this.behind = loads.behind();
     this.settled =

@@ -146,20 +146,20 @@ final class Demand {
 
   /** A new range has its share of those that it came from, or its node would look idle. */
   private Track inherit(PositionRange positions, List<Range> ranges) {
-    Track heir = new Track();
-    heir.smallSeconds = tracks.isEmpty() ? 0 : Integer.MAX_VALUE / 2;
+    Track successor = new Track();
+    successor.smallSeconds = tracks.isEmpty() ? 0 : Integer.MAX_VALUE / 2;
     tracks.forEach((old, track) -> {
       if (old.overlaps(positions)) {
-        long heirs = ranges.stream().filter(range -> range.positions().overlaps(old)).count();
-        double share = shareOf(track.work(), positions, 1.0 / (double) heirs);
-        heir.guessedCores += track.cores() * share;
-        heir.usualSteps += track.usualSteps * share;
-        heir.rows += track.rows / heirs;
-        heir.bytes += track.bytes / heirs;
-        heir.smallSeconds = Math.min(heir.smallSeconds, heirs > 1 ? 0 : track.smallSeconds);
+        long successors = ranges.stream().filter(range -> range.positions().overlaps(old)).count();
+        double share = shareOf(track.work(), positions, 1.0 / (double) successors);
+        successor.guessedCores += track.cores() * share;
+        successor.usualSteps += track.usualSteps * share;
+        successor.rows += track.rows / successors;
+        successor.bytes += track.bytes / successors;
+        successor.smallSeconds = Math.min(successor.smallSeconds, successors > 1 ? 0 : track.smallSeconds);
       }
     });
-    return heir;
+    return successor;
   }
 
   /** The share of some sampled work that lies in a range, or a default if there is none. */

@@ -20,11 +20,11 @@ final class LaneSpreader {
   /** Long enough for a node that has just died to be known as down. */
   private static final int CALM_SECONDS = 8;
 
-  private final Plan plan;
+  private final MovePlan plan;
   private final List<LogChain> lanes;
   private final Map<Integer, Integer> led = new HashMap<>();
 
-  LaneSpreader(Plan plan) {
+  LaneSpreader(MovePlan plan) {
     this.plan = plan;
     this.lanes = plan.map().lanes().stream().filter(lane -> plan.loads.isInUse(lane.id())).toList();
     lanes.forEach(lane -> led.merge(lane.candidates().getFirst(), 1, Integer::sum));

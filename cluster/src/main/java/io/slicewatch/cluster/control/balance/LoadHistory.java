@@ -39,7 +39,7 @@ public final class LoadHistory {
   private final Set<Integer> lowDisks = new TreeSet<>();
   private final Demand demand = new Demand();
   private final Capacities capacities = new Capacities();
-  private final Steadiness steadiness = new Steadiness();
+  private final MoveRateLimit rateLimit = new MoveRateLimit();
   private Loads loads = Loads.NONE;
 
   public void record(ClusterMap map, ShardLoad report) {
@@ -85,7 +85,7 @@ public final class LoadHistory {
     if (ranges.isEmpty() || !demand.forecast(ranges)) {
       return false;
     }
-    steadiness.changed();
+    rateLimit.changed();
     loads = conclude(map, ranges);
     return true;
   }
@@ -100,11 +100,11 @@ public final class LoadHistory {
     demand.advance();
     boolean shrunk = capacities.advance(map, givenByShortNodes(map));
     if (jumped) {
-      steadiness.changed();
+      rateLimit.changed();
     } else if (shrunk) {
-      steadiness.adapt();
+      rateLimit.adapt();
     }
-    steadiness.advance(map, demand.loads(), loads.isInUse(LogChain.VERDICTS));
+    rateLimit.advance(map, demand.loads(), loads.isInUse(LogChain.VERDICTS));
     loads = conclude(map, ranges);
   }
 
@@ -243,7 +243,7 @@ public final class LoadHistory {
     Map<PositionRange, RangeLoad> demands = demand.loads();
     double wanted = 2 * demands.values().stream().mapToDouble(RangeLoad::cores).sum();
     double usable =
-        Budget.USABLE_SHARE
+        MoveBudget.USABLE_SHARE
             * map.members().stream()
                 .filter(Member::up)
                 .mapToDouble(node -> cores.getOrDefault(node.id(), 0.0))
@@ -280,7 +280,7 @@ public final class LoadHistory {
         backlogged,
         saturated,
         tooMuch || late,
-        steadiness.allowance(),
-        steadiness.calmSeconds());
+        rateLimit.allowance(),
+        rateLimit.calmSeconds());
   }
 }

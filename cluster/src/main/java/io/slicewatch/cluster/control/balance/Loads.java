@@ -32,7 +32,7 @@ public record Loads(
   public static final Loads NONE =
       new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), false, Allowance.NONE, 0);
 
-  /** See {@link Steadiness}. */
+  /** See {@link MoveRateLimit}. */
   public enum Allowance {
     /** The load has only just changed, so what was measured no longer holds. */
     NONE,

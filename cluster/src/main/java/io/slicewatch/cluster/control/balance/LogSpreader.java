@@ -15,11 +15,11 @@ final class LogSpreader {
   private static final int PRIMARY = 0;
   private static final int BACKUP = 1;
 
-  private final Plan plan;
+  private final MovePlan plan;
   private final int role;
   private final Map<Integer, Integer> counts = new HashMap<>();
 
-  private LogSpreader(Plan plan, int role) {
+  private LogSpreader(MovePlan plan, int role) {
     this.plan = plan;
     this.role = role;
     plan.map().logs().forEach(log -> counts.merge(log.candidates().get(role), 1, Integer::sum));
@@ -29,7 +29,7 @@ final class LogSpreader {
     }
   }
 
-  static void spread(Plan plan) {
+  static void spread(MovePlan plan) {
     new LogSpreader(plan, PRIMARY).spread();
     new LogSpreader(plan, BACKUP).spread();
   }

@@ -19,7 +19,7 @@ public final class LostDisks {
   private LostDisks() {}
 
   /** The nodes must be down. Tells whether enough others are left to go on with. */
-  public static boolean giveUp(Plan plan, List<Integer> gone) {
+  public static boolean giveUp(MovePlan plan, List<Integer> gone) {
     if (!plan.hasAPair()) {
       return false;
     }
@@ -28,20 +28,20 @@ public final class LostDisks {
     return true;
   }
 
-  private static void giveUp(Plan plan, LogChain log, List<Integer> gone) {
-    Member heir =
+  private static void giveUp(MovePlan plan, LogChain log, List<Integer> gone) {
+    Member successor =
         Stream.concat(log.candidates().stream().map(plan::member), plan.nodes.stream())
             .filter(Member::available)
             .findFirst()
             .orElseThrow();
-    LogChain next = log.givenUpTo(new Voucher(heir.id(), heir.bootId(), true, gone));
+    LogChain next = log.givenUpTo(new Voucher(successor.id(), successor.bootId(), true, gone));
     if (!next.equals(log)) {
       plan.put(next);
       plan.note("give up what only nodes %s had of %s".formatted(gone, log.name()));
     }
   }
 
-  private static void giveUp(Plan plan, Range range, List<Integer> gone) {
+  private static void giveUp(MovePlan plan, Range range, List<Integer> gone) {
     ClusterMap map = plan.map();
     List<ShardCopy> down =
         Stream.concat(range.copies().stream(), range.leaving().stream())
@@ -57,7 +57,7 @@ public final class LostDisks {
             .mapToInt(ShardCopy::node)
             .filter(node -> !gone.contains(node))
             .findAny()
-            .orElse(Plan.NOBODY);
+            .orElse(MovePlan.NOBODY);
     for (ShardCopy copy : range.copies()) {
       long id = copy.id();
       if (gone.contains(copy.node())) {

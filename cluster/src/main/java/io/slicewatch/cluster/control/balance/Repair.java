@@ -24,7 +24,7 @@ public final class Repair {
    *
    * @param proven whether a copy has shown a checkpoint since its node last started
    */
-  public static void finishMoves(Plan plan, LongPredicate proven) {
+  public static void finishMoves(MovePlan plan, LongPredicate proven) {
     ClusterMap map = plan.map();
     Map<ShardCopy, List<Range>> rangesOf = new LinkedHashMap<>();
     for (Range range : Range.of(map)) {
@@ -54,7 +54,7 @@ public final class Repair {
   /**
    * Whether a range's own twins are sound, or one is and an older copy of all of it pairs with it.
    */
-  private static boolean hasTwo(Plan plan, Range range, Predicate<ShardCopy> sound) {
+  private static boolean hasTwo(MovePlan plan, Range range, Predicate<ShardCopy> sound) {
     List<ShardCopy> own = range.copies().stream().filter(sound).toList();
     return own.size() == 2
         || (own.size() == 1
@@ -73,7 +73,7 @@ public final class Repair {
    * @param lost whether a node has been down for so long that it should not be waited for
    * @return whether some are left for later, because nodes are busy loading others
    */
-  public static boolean replaceCopies(Plan plan, IntPredicate lost) {
+  public static boolean replaceCopies(MovePlan plan, IntPredicate lost) {
     List<Range> ranges = new ArrayList<>(Range.of(plan.map()));
     ranges.removeIf(range -> misplaced(plan, range, lost).isEmpty());
     ranges.sort(Comparator.comparingLong(range -> range.runningCopies(plan.map())));
@@ -84,7 +84,7 @@ public final class Repair {
     return more;
   }
 
-  private static List<ShardCopy> misplaced(Plan plan, Range range, IntPredicate lost) {
+  private static List<ShardCopy> misplaced(MovePlan plan, Range range, IntPredicate lost) {
     List<ShardCopy> copies = range.copies();
     List<ShardCopy> bad =
         copies.stream()
@@ -96,7 +96,7 @@ public final class Repair {
     return bad;
   }
 
-  private static boolean replace(Plan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
+  private static boolean replace(MovePlan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
     // No log is trimmed until every first copy has a checkpoint, so those can simply start again.
     boolean founding =
         range.leaving().isEmpty()
@@ -110,7 +110,7 @@ public final class Repair {
             .filter(copy -> !bad.contains(copy))
             .mapToInt(ShardCopy::node)
             .findAny()
-            .orElse(Plan.NOBODY);
+            .orElse(MovePlan.NOBODY);
     for (ShardCopy copy : bad) {
       int other = twin;
       Member home = plan.homeFor(weight, twin);

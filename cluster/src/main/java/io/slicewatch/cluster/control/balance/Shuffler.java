@@ -13,11 +13,11 @@ import java.util.stream.IntStream;
 public final class Shuffler {
   private static final long ONE_KEY = 1L << Integer.SIZE;
 
-  private final Plan plan;
+  private final MovePlan plan;
   private final SplittableRandom random;
   private final List<Range> ranges;
 
-  public Shuffler(Plan plan, long choice) {
+  public Shuffler(MovePlan plan, long choice) {
     this.plan = plan;
     this.random = new SplittableRandom(choice);
     this.ranges = Range.of(plan.map());

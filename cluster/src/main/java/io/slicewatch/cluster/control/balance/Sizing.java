@@ -36,14 +36,14 @@ public final class Sizing {
 
   /** Gives a map its first logs and shards, if it has two members that can hold them. */
   public static ClusterMap layOut(ClusterMap map) {
-    Plan plan = new Plan(map, Loads.NONE);
+    MovePlan plan = new MovePlan(map, Loads.NONE);
     if (!plan.hasAPair()) {
       return map;
     }
     int count = leastRanges(map);
     Weight idle = Weight.of(Loads.NONE.of(PositionRange.ALL));
     for (int i = 0; i < count; i++) {
-      int twin = Plan.NOBODY;
+      int twin = MovePlan.NOBODY;
       for (int copy = 0; copy < 2; copy++) {
         int home = Objects.requireNonNull(plan.cheapest(idle, twin, _ -> true)).id();
         plan.addCopy(PositionRange.part(i, count), idle, home, twin, true);

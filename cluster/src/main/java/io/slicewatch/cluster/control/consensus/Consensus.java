@@ -13,7 +13,7 @@ import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.map.Release;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * restarted node is a stranger to the running group: it cannot vote, stand or count towards a
  * commit until the others have committed a map that seats it, and it starts from that map. The same
  * step replaces a lost voter and cuts the log short. When too few processes are left to take it,
- * {@link Recovery} does.
+ * {@link QuorumRecovery} does.
  */
 public final class Consensus {
   public static final int NOBODY = -1;
@@ -73,12 +73,12 @@ public final class Consensus {
   }
 
   private final Context context;
-  private final Seat self;
+  private final VoterSeat self;
   private final Listener listener;
-  private final Ledger ledger;
+  private final MapLedger ledger;
   private final LearnedMaps learned;
-  private final Recovery recovery;
-  private final Lapses lapses;
+  private final QuorumRecovery recovery;
+  private final IsolationWatch isolation;
   private final long startedNs;
   private @Nullable RaftGroup group;
   private @Nullable ClusterMap committed;
@@ -94,12 +94,12 @@ public final class Consensus {
 
   public Consensus(Context context, long bootId, Listener listener) {
     this.context = context;
-    this.self = new Seat(context.self().node(), bootId);
+    this.self = new VoterSeat(context.self().node(), bootId);
     this.listener = listener;
-    this.ledger = new Ledger(context, FOLDER);
+    this.ledger = new MapLedger(context, FOLDER);
     this.learned = new LearnedMaps(context, FOLDER + "/learned");
-    this.recovery = new Recovery(context, this::standing);
-    this.lapses = new Lapses(context);
+    this.recovery = new QuorumRecovery(context, this::standing);
+    this.isolation = new IsolationWatch(context);
     this.startedNs = context.monotonicNs();
     this.probedNs = startedNs;
   }
@@ -110,7 +110,7 @@ public final class Consensus {
 
   /** The cluster that wrote one of the controller's files, or null if the file does not say. */
   public static @Nullable Long clusterOf(byte[] file) {
-    ClusterMap base = Ledger.baseIn(file);
+    ClusterMap base = MapLedger.baseIn(file);
     return base == null ? null : base.settings().clusterId();
   }
 
@@ -190,7 +190,7 @@ public final class Consensus {
 
   /** The wall clock when this voter was last out of touch with the others for seconds, or 0. */
   public long lapsedNs() {
-    return voters().size() == 1 ? 0 : lapses.latestWallNs();
+    return voters().size() == 1 ? 0 : isolation.latestWallNs();
   }
 
   /**
@@ -199,12 +199,12 @@ public final class Consensus {
    */
   public boolean mayBeOverridden(ClusterMap map) {
     return voters().size() > 1
-        && lapses.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
+        && isolation.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
   }
 
   /** The leader has had a heartbeat. */
   public void heardFrom(int node) {
-    lapses.heardFrom(node);
+    isolation.heardFrom(node);
   }
 
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
@@ -235,16 +235,16 @@ public final class Consensus {
   }
 
   /** Finds out why there is no leader. */
-  public void diagnose(Consumer<Impasse> done) {
+  public void diagnose(Consumer<MissingQuorum> done) {
     recovery.probe(voters());
-    context.schedule(2 * PROBE_PERIOD_NS, () -> done.accept(Impasse.of(recovery.standings())));
+    context.schedule(2 * PROBE_PERIOD_NS, () -> done.accept(MissingQuorum.of(recovery.standings())));
   }
 
   /**
    * Gives up on the missing voters, if the controller waits for them and all are among those gone.
    * Tells what was found, or null if this node's knowledge of the voters was not steady meanwhile.
    */
-  public void override(List<Integer> gone, Consumer<@Nullable Impasse> done) {
+  public void override(List<Integer> gone, Consumer<@Nullable MissingQuorum> done) {
     long generation = ledger.generation();
     ClusterMap known = newest();
     List<Integer> everyone =
@@ -259,12 +259,12 @@ public final class Consensus {
               generation >= 0
                   && generation == ledger.generation()
                   && recovery.knowsServedSegments();
-          Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
-          if (impasse != null && impasse.endsWithout(gone)) {
-            LOG.warn("an operator gave up on the controller's voters {}", impasse.missing());
+          MissingQuorum missingQuorum = steady ? MissingQuorum.of(recovery.standings()) : null;
+          if (missingQuorum != null && missingQuorum.endsWithout(gone)) {
+            LOG.warn("an operator gave up on the controller's voters {}", missingQuorum.missing());
             recovery.override();
           }
-          done.accept(impasse);
+          done.accept(missingQuorum);
         });
   }
 
@@ -275,11 +275,11 @@ public final class Consensus {
 
     switch (message) {
       case RaftWire raft -> receiveRaft(from, raft);
-      case Probe(Standing theirs) -> {
+      case Probe(VoterStanding theirs) -> {
         context.send(from, new Probed(standing()));
         compare(from, theirs);
       }
-      case Probed(Standing theirs) -> compare(from, theirs);
+      case Probed(VoterStanding theirs) -> compare(from, theirs);
       case Seal(long generation) -> seal(from, generation);
       case Sealed sealed -> recovery.sealed(sealed);
       case Begun(PackedMap map) -> begun(map);
@@ -328,9 +328,9 @@ public final class Consensus {
       context.send(from, new Probed(standing()));
     } else if (group != null) {
       if (message instanceof RaftWire.Append || message instanceof RaftWire.Appended) {
-        lapses.heard();
+        isolation.heard();
         // A leader sends no heartbeat to its followers, and may be dead when one of them leads.
-        lapses.heardFrom(from.node());
+        isolation.heardFrom(from.node());
       }
       group.receive(from.node(), message);
       if (ledger.isStalled() && standing().holdsUpTwoSeats()) {
@@ -339,7 +339,7 @@ public final class Consensus {
     }
   }
 
-  private void compare(Address from, Standing theirs) {
+  private void compare(Address from, VoterStanding theirs) {
     if (!agreesWith(theirs.ancestry())) {
       return;
     }
@@ -349,7 +349,7 @@ public final class Consensus {
     }
     // A voter that was sealed by an attempt that failed can only rejoin a later generation.
     promisedByOthers = Math.max(promisedByOthers, theirs.promised());
-    Standing own = standing();
+    VoterStanding own = standing();
     boolean seatIsIdle =
         own.seats().stream().anyMatch(theirs::replaces)
             || own.holdsUpTwoSeats()
@@ -413,7 +413,7 @@ public final class Consensus {
   private void adopt(ClusterMap map) {
     Release.requireSupportFor(map);
     if (group == null) {
-      lapses.forget();
+      isolation.forget();
     }
     leaveGroup();
     recovery.forget();
@@ -461,13 +461,13 @@ public final class Consensus {
     }
   }
 
-  private Standing standing() {
+  private VoterStanding standing() {
     ClusterMap base = ledger.base();
     MapDelta last = ledger.lastDelta();
-    List<Seat> seats = base == null ? List.of() : base.control().seats();
+    List<VoterSeat> seats = base == null ? List.of() : base.control().seats();
     long committedVersion = committed == null ? -1 : committed.version();
     long version = Math.max(base == null ? -1 : base.version(), committedVersion);
-    return new Standing(
+    return new VoterStanding(
         self,
         ledger.generation(),
         ledger.lastTerm(),

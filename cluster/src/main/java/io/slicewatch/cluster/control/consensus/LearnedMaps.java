@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * still follow the map.
  */
 final class LearnedMaps {
-  private final Ledger ledger;
+  private final MapLedger ledger;
   private @Nullable ClusterMap written;
   private @Nullable ClusterMap wanted;
   private boolean writing;
 
   LearnedMaps(Context context, String folder) {
-    this.ledger = new Ledger(context, folder);
+    this.ledger = new MapLedger(context, folder);
   }
 
   void load(Consumer<@Nullable ClusterMap> done) {
@@ -35,7 +35,7 @@ final class LearnedMaps {
     if (written == null || written.generation() != map.generation()) {
       ledger.rebase(map);
     } else {
-      ledger.append(new Entry(ledger.lastIndex() + 1, 0, MapDelta.between(written, map)));
+      ledger.append(new RaftEntry(ledger.lastIndex() + 1, 0, MapDelta.between(written, map)));
     }
     written = map;
     writing = true;

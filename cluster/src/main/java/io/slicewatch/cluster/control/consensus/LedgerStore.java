@@ -13,7 +13,7 @@ import java.util.List;
  * not, so {@link RaftGroup} holds back whatever depends on one. Nothing else is stored, because a
  * Raft node is never restored.
  */
-record LedgerStore(Ledger ledger) implements RaftStore {
+record LedgerStore(MapLedger ledger) implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
     entries.forEach(entry -> ledger.append(RaftWire.entryOf(entry)));

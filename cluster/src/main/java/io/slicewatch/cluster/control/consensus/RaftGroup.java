@@ -8,7 +8,7 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
-import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.runtime.Context;
 import java.time.Duration;
 import java.util.List;
@@ -41,20 +41,20 @@ final class RaftGroup implements StateMachine, Transport {
     void leaderChanged();
   }
 
-  private record Endpoint(Seat seat) implements RaftEndpoint {
+  private record Endpoint(VoterSeat seat) implements RaftEndpoint {
     @Override
     public Object getId() {
       return seat.node();
     }
   }
 
-  private record Acknowledgement(Seat leader, RaftWire.Appended appended) {}
+  private record Acknowledgement(VoterSeat leader, RaftWire.Appended appended) {}
 
   private final Context context;
-  private final Ledger ledger;
+  private final MapLedger ledger;
   private final Listener listener;
-  private final Seat self;
-  private final List<Seat> seats;
+  private final VoterSeat self;
+  private final List<VoterSeat> seats;
   private final long generation;
   private final long startedNs;
   private final RaftScheduler scheduler;
@@ -64,7 +64,7 @@ final class RaftGroup implements StateMachine, Transport {
   private @Nullable Acknowledgement unsynced;
 
   /** Starts from the ledger's base, which may be any map of the generation. */
-  RaftGroup(Context context, Ledger ledger, Seat self, Listener listener) {
+  RaftGroup(Context context, MapLedger ledger, VoterSeat self, Listener listener) {
     this.context = context;
     this.ledger = ledger;
     this.listener = listener;
@@ -114,7 +114,7 @@ final class RaftGroup implements StateMachine, Transport {
 
   /** The leader's node, or {@link Consensus#NOBODY}. */
   int leader() {
-    return raft.getTerm().getLeaderEndpoint() instanceof Endpoint(Seat seat)
+    return raft.getTerm().getLeaderEndpoint() instanceof Endpoint(VoterSeat seat)
         ? seat.node()
         : Consensus.NOBODY;
   }
@@ -130,7 +130,7 @@ final class RaftGroup implements StateMachine, Transport {
   }
 
   void receive(int node, RaftWire message) {
-    Seat sender = new Seat(node, message.header().fromBoot());
+    VoterSeat sender = new VoterSeat(node, message.header().fromBoot());
     if (message.header().toBoot() == self.bootId() && seats.contains(sender)) {
       raft.handle(withOwnTerm(message).toRaft(new Endpoint(sender)));
     }
@@ -152,7 +152,7 @@ final class RaftGroup implements StateMachine, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    Seat to = ((Endpoint) target).seat;
+    VoterSeat to = ((Endpoint) target).seat;
     var header = new RaftWire.Header(generation, self.bootId(), to.bootId(), message.getTerm());
     RaftWire wire = RaftWire.of(header, message);
     if (wire instanceof RaftWire.Appended appended
@@ -163,7 +163,7 @@ final class RaftGroup implements StateMachine, Transport {
     }
   }
 
-  private void send(Seat to, RaftWire message) {
+  private void send(VoterSeat to, RaftWire message) {
     context.send(Consensus.address(to.node()), message);
   }
 
@@ -175,7 +175,7 @@ final class RaftGroup implements StateMachine, Transport {
    * If the leader asks again before the sync is done, it is told how much is durable. Silence would
    * make it resign, and slow disks would then elect leaders for ever.
    */
-  private void acknowledgeOnceSynced(Seat leader, RaftWire.Appended appended) {
+  private void acknowledgeOnceSynced(VoterSeat leader, RaftWire.Appended appended) {
     if (unsynced != null) {
       send(
           leader, new RaftWire.Appended(appended.header(), ledger.durableIndex(), appended.flow()));

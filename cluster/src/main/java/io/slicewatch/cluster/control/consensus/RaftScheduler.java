@@ -25,13 +25,13 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   private static final long START_MS = TimeUnit.DAYS.toMillis(1);
 
   private final Context context;
-  private final Ledger ledger;
+  private final MapLedger ledger;
   private final long originNs;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean running;
   private boolean stopped;
 
-  RaftScheduler(Context context, Ledger ledger) {
+  RaftScheduler(Context context, MapLedger ledger) {
     this.context = context;
     this.ledger = ledger;
     this.originNs = context.monotonicNs();

@@ -32,7 +32,7 @@ public sealed interface RaftWire extends Message {
       int previousTerm,
       long previousIndex,
       long commitIndex,
-      List<Entry> entries,
+      List<RaftEntry> entries,
       long flow)
       implements RaftWire {}
 
@@ -71,9 +71,9 @@ public sealed interface RaftWire extends Message {
     };
   }
 
-  static Entry entryOf(LogEntry entry) {
+  static RaftEntry entryOf(LogEntry entry) {
     MapDelta delta = entry.getOperation() instanceof MapDelta operation ? operation : null;
-    return new Entry(entry.getIndex(), entry.getTerm(), delta);
+    return new RaftEntry(entry.getIndex(), entry.getTerm(), delta);
   }
 
   default RaftMessage toRaft(RaftEndpoint sender) {
@@ -149,7 +149,7 @@ public sealed interface RaftWire extends Message {
     };
   }
 
-  private static LogEntry toRaft(Entry entry, RaftModelFactory models) {
+  private static LogEntry toRaft(RaftEntry entry, RaftModelFactory models) {
     return models
         .createLogEntryBuilder()
         .setIndex(entry.index())

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** What voters say to each other between generations. */
 public sealed interface RecoveryMessage extends Message {
   /** Asks for the receiver's standing, and gives the sender's. It changes nothing. */
-  record Probe(Standing standing) implements RecoveryMessage {}
+  record Probe(VoterStanding standing) implements RecoveryMessage {}
 
   /** Answers a probe, or a Raft message from a generation that the sender has not reached. */
-  record Probed(Standing standing) implements RecoveryMessage {}
+  record Probed(VoterStanding standing) implements RecoveryMessage {}
 
   /** Asks the receiver to stop, and to take part in nothing before this generation. */
   record Seal(long generation) implements RecoveryMessage {}
@@ -22,7 +22,7 @@ public sealed interface RecoveryMessage extends Message {
    *
    * @param newest null on an empty disk
    */
-  record Sealed(long generation, Standing standing, @Nullable PackedMap newest)
+  record Sealed(long generation, VoterStanding standing, @Nullable PackedMap newest)
       implements RecoveryMessage {}
 
   /** A generation has begun with this map. That does not say that the map is committed. */
@@ -32,5 +32,5 @@ public sealed interface RecoveryMessage extends Message {
   record AskServed() implements RecoveryMessage {}
 
   /** The answer to {@link AskServed}, with a standing that counts the maps stored with them. */
-  record Served(Standing standing, List<ServedSegment> segments) implements RecoveryMessage {}
+  record Served(VoterStanding standing, List<ServedSegment> segments) implements RecoveryMessage {}
 }

@@ -169,9 +169,9 @@ final class Model {
       cutSurges();
     }
     history.advance(map);
-    Plan plan = new Plan(map, history.loads());
+    MovePlan plan = new MovePlan(map, history.loads());
     Repair.finishMoves(plan, _ -> true);
-    Heirs.tend(plan);
+    BackupSpreader.tend(plan);
     if (!Repair.replaceCopies(plan, node -> !waitsForNodesThatAreDown && !map.isUp(node))) {
       Balancer.balance(plan);
     }
@@ -197,13 +197,13 @@ final class Model {
     long[] positions = sample(all, 8_000).stream().mapToLong(Long::longValue).toArray();
     history.record(new RouteSample(0, all.cores / Demand.MOST_SECONDS_A_STEP, positions));
     if (history.foreseesAJump(map)) {
-      Plan plan = new Plan(map, history.loads());
+      MovePlan plan = new MovePlan(map, history.loads());
       Balancer.cutOversized(plan);
       accept(plan);
     }
   }
 
-  private void accept(Plan plan) {
+  private void accept(MovePlan plan) {
     check(plan.map());
     notes.addAll(plan.notes());
     map = plan.map();

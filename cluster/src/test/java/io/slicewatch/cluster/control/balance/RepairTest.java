@@ -24,7 +24,7 @@ class RepairTest {
             .with(new ShardCopy(103, 3, 0, MIDDLE, false, false, false))
             .with(new ShardCopy(104, nodeOfLiveHalves, MIDDLE + 1, -1, false, true, false))
             .with(new ShardCopy(105, 3, MIDDLE + 1, -1, false, false, false));
-    Plan plan = new Plan(map, Loads.NONE);
+    MovePlan plan = new MovePlan(map, Loads.NONE);
     Repair.finishMoves(plan, proven);
     return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
   }

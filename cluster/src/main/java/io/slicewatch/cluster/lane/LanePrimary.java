@@ -1,0 +1,527 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.feed.Feed;
+import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.ClockReading;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane during one term as primary: it serves emitters, and decides when to write an entry.
+ *
+ * <p>An entry costs two syncs whatever its size, so a busy lane writes one a tick, in time for the
+ * feed's. A quiet lane writes at once when someone waits for an answer, and an idle one only often
+ * enough to keep timers on time.
+ */
+final class LanePrimary implements ClientListener {
+  private static final long TICK_NS = 100_000_000;
+
+  /** Feeds send at multiples of the tick, and an entry gets this long to commit before that. */
+  private static final long LEAD_NS = 40_000_000;
+
+  /** Without records or replies, only the frontier moves, and that can wait for this many ticks. */
+  private static final int QUIET_TICKS = 2;
+
+  private static final int TICKS_WITHOUT_SOURCES = 4;
+  private static final long MIN_RETRY_NS = 100_000_000;
+  private static final long MAX_RETRY_NS = 700_000_000;
+  private static final long RETRY_NS_A_SOURCE = 500_000;
+  private static final int MAX_WAITING_REPLIES = 500_000;
+  private static final long REPORT_NS = 2_000_000_000L;
+
+  private final Context context;
+  private final ClusterClock clock;
+  private final int lane;
+  private final int entryBytes;
+  private final LaneState committed;
+  private final EntryDraft draft;
+  private final EarlyEntries earlyEntries;
+  private final SourceGaps gaps;
+  private final MajorityContact majority;
+  private final SourceWatch watch;
+  private final Bridges bridges;
+  private final SourceRegistry registry;
+  private final RuleFrontiers ruleFrontiers;
+  private final FrameIntake intake;
+  private final NewSourceWait newSourceWait;
+
+  private final Rollback rollback;
+  private final TimeDoubts timeDoubts;
+  private final PostedTypes postedTypes;
+  private final SenderDelays senderDelays;
+  private final PostTrouble postTrouble;
+  private final PostWatermark postWatermark;
+  private final RefusedPosts refusedPosts;
+  private final PostedSources postedSources;
+  private final Posts posts;
+  private final OvertakingCheck overtaking;
+  private final Admission admission;
+  private final Misfits misfits;
+  private final Shedder shedder;
+  private final StandbyRoll standbys;
+  private final ChangeMarks marks;
+  private final Feed feed;
+  private final DataFrame frameView = new DataFrame();
+  private final Runnable stopListening;
+  private final Context.Timer reporting;
+  private Context.Timer ticking;
+  private ClusterMap map;
+  private List<String> nodes;
+  private long advancedAtNs;
+  private int ticksAhead = 1;
+  private int connections;
+  private long heldBackFrames;
+  private long reportedEvents;
+  private boolean resigned;
+
+  LanePrimary(
+      Context context,
+      NodeServices services,
+      ClusterMap map,
+      int lane,
+      Log log,
+      LaneState committed,
+      @Nullable Long resumeNs) {
+    this.context = context;
+    this.clock = services.clock();
+    this.map = map;
+    this.nodes = Directory.endpoints(map);
+    this.lane = lane;
+    this.entryBytes = EntryFormat.fullBytes(services.memoryBytes());
+
+    this.committed = committed;
+    this.reportedEvents = committed.accepted();
+    boolean newLane = log.committedEnd() == 0;
+    draft = new EntryDraft(log, committed);
+    if (newLane && map.log(lane).fromNs() > 0) {
+      draft.note(new Note.Began(clock.nowNs()));
+    }
+    earlyEntries = new EarlyEntries(context, draft);
+    gaps = new SourceGaps(draft, clock, context.random());
+    marks = new ChangeMarks(context, services, lane);
+    if (resumeNs != null) {
+      passLoss(resumeNs);
+    }
+    majority = new MajorityContact(context, clock);
+    watch =
+        new SourceWatch(
+            context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
+    bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
+    registry = new SourceRegistry(draft, watch, gaps, bridges);
+    ruleFrontiers = new RuleFrontiers(services.programs(), map);
+    intake = new FrameIntake(draft, watch, gaps, ruleFrontiers);
+    newSourceWait = new NewSourceWait(context, services, draft, watch, map, newLane);
+    rollback = new Rollback(services, draft, gaps);
+    timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
+
+    postedTypes = new PostedTypes(clock, draft);
+    senderDelays =
+        new SenderDelays(
+            clock, draft, postedTypes, () -> services.programs().latest(this.map).latest());
+    postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
+    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
+    if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
+      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
+    }
+    refusedPosts = new RefusedPosts(draft, gaps, intake, bridges, context.random(), clock.nowNs());
+    misfits = new Misfits(services.programs(), map);
+    postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
+    posts =
+        new Posts(
+            draft,
+            clock,
+            postedSources,
+            watch,
+            intake,
+            postedTypes,
+            postTrouble,
+            postWatermark,
+            refusedPosts);
+    overtaking = new OvertakingCheck(context, services.programs(), draft, lane);
+    shedder = new Shedder(draft.state(), clock);
+    standbys = new StandbyRoll(context, map, lane, log);
+
+    feed =
+        new Feed(
+            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
+    admission =
+        new Admission(
+            log,
+            feed::takenFrontierNs,
+            newLane ? clock.nowNs() : draft.state().frontier().commonNs());
+    admission.follow(map, lane);
+    admission.setMayBeSkipped(rollback.maySkip(0));
+    admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
+    advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
+    stopListening = context.listen(lane, this);
+    reporting = context.every(REPORT_NS, this::reportLoad);
+    ticking = context.schedule(0, this::tick);
+  }
+
+  /**
+   * Writes the first entry after a loss. Each shard makes its own gap for what it lacks of that.
+   * Here, the time that they have judged is over, and every type may have had events.
+   */
+  private void passLoss(long atNs) {
+    LaneFrontier old = draft.state().frontier();
+    long commonNs = Math.max(old.commonNs(), atNs);
+    marks.newestTypes(map).forEach(type -> draft.note(new Note.TypeUsed(type, old.leastNs() + 1)));
+    gaps.openAgain(commonNs + 1);
+    draft.state().sources().stream()
+        .filter(source -> source.phase == Note.Phase.WATCHED)
+        .forEach(source -> source.judgedUntilNs = commonNs);
+    LaneFrontier next = new LaneFrontier(commonNs, Map.of(), old.change(), old.markNs());
+    draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
+  }
+
+  void committed(long offset, byte[] entry) {
+
+    watch.committed();
+    feed.committed(offset, entry);
+    draft.committed(offset);
+    earlyEntries.committed();
+    marks.report(map, committed);
+  }
+
+  void receive(Address from, Message message) {
+    switch (message) {
+      case LaneMessage.Query query -> context.send(from, status(query.allSources()));
+      case LaneMessage.Retire retire -> {
+        LaneMessage.Retired retired = registry.retire(retire);
+        afterCommit(() -> context.send(from, retired));
+      }
+      case LaneMessage.Dismiss stale when stale.expiresNs() < clock.nowNs() -> {}
+      case LaneMessage.Dismiss dismiss -> {
+        gaps.dismiss(
+            dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
+        postTrouble.dismissed(dismiss.gapId());
+        if (dismiss.gapId() == Gap.ALL) {
+          posts.relays().logSamplingsAgain();
+          postWatermark.forgetOverdueNodes();
+        }
+        afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
+      }
+      case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
+      case LaneMessage.AskPast _ ->
+          context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
+      case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
+      case LaneMessage.Shed shed -> shedder.plan(shed);
+      case PostDesk.Forward forward ->
+          overtaking.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
+      case KeyClaims.Claim claim ->
+          context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
+      case LaneMessage.Past past -> overtaking.heard(past);
+      case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
+      case Post.Expect expect -> postedTypes.add(expect.types());
+      case Post.ExpectDelays expect -> senderDelays.stated(expect.delayNsByType());
+      case PostDesk.Report report -> {
+        postWatermark.heard(from.node(), report);
+        newSourceWait.heard(from.node(), report.bootId());
+      }
+      case LogMessage.AtHome _ -> majority.heard(from.node());
+      case FeedMessage.Subscribe subscribe -> {
+        subscribe.subscriptions().forEach(each -> rollback.subscribed(each.nextOffset()));
+        feed.receive(from, message);
+      }
+      case MapUpdate update -> {
+        feed.receive(from, message);
+        follow(update.map());
+      }
+      default -> feed.receive(from, message);
+    }
+  }
+
+  private void tellOpenGaps(Address copy, long fromOffset) {
+    rollback.subscribed(fromOffset);
+    if (!rollback.isFilling()) {
+      long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
+      LaneMessage answer =
+          new LaneMessage.OpenGaps(lane, untilNs, gaps.openGaps(), posts.relays().sampledUntilNs());
+      afterCommit(() -> context.send(copy, answer));
+    }
+  }
+
+  private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
+    if (!forward.refused()) {
+      senderDelays.stated(forward.post().delayNsByType());
+    }
+    int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
+    LaneMessage answer =
+        forward.change() < change
+            ? new Post.Stale(change)
+            : posts.take(forward.post(), forward.refused(), mayBeLate, admission.horizonNs());
+    // The reply must not hold the post: every repeat of it waits here too.
+    PostDesk.Return reply = PostDesk.Return.of(forward.id(), answer);
+    draft.afterCommit(() -> context.send(desk, reply));
+    finishTaking();
+    earlyEntries.postWaits();
+  }
+
+  void resign() {
+    overtaking.resign();
+    resigned = true;
+    ticking.cancel();
+    reporting.cancel();
+    earlyEntries.close();
+    stopListening.run();
+    feed.close();
+  }
+
+  @Override
+  public Connection accept(Client client) {
+    connections++;
+    return new EmitterSession(this, client);
+  }
+
+  void connectionClosed(Client client) {
+    connections--;
+    standbys.closed(client);
+  }
+
+  StandbyRoll standbys() {
+    return standbys;
+  }
+
+  long nowNs() {
+    return clock.nowNs();
+  }
+
+  ClockReading reading(long stampNs, long receivedNs) {
+    return clock.reading(stampNs, receivedNs);
+  }
+
+  /** The offset of the entry that is being written. */
+  long draftOffset() {
+    return draft.offset();
+  }
+
+  boolean isCommitted(long offset) {
+    return offset < draft.offset() - draft.entriesInFlight();
+  }
+
+  DataFrame frameView() {
+    return frameView;
+  }
+
+  SourceRegistry registry() {
+    return registry;
+  }
+
+  /** Sends a bridge to the lane that its name chooses. Gives null for a source that may stay. */
+  Reply.@Nullable Move redirect(Request.Hello hello) {
+    if (!hello.kind().hasHomeLane() || draft.state().find(hello.source(), hello.visit()) != null) {
+      return null;
+    }
+    int home = HomeLanes.of(map, Post.hash(hello.source().name())).id();
+    return home == lane ? null : moveTo(home, hello.handle());
+  }
+
+  long periodNs() {
+    return watch.periodNs(map.sourceWaitNs());
+  }
+
+  long floorNs(Source source) {
+    return draft.state().floorNs(source);
+  }
+
+  Reply.Directory directory(long stampNs) {
+    return Directory.of(map, clock, context.random(), stampNs);
+  }
+
+  /** Every node's address. It stays the same object, which compares quickly, until one changes. */
+  List<String> nodes() {
+    return nodes;
+  }
+
+  /** A move to this very lane, which only brings the directory. */
+  Reply.Move stay(int handle) {
+    return moveTo(lane, handle);
+  }
+
+  private Reply.Move moveTo(int toLane, int handle) {
+    return new Reply.Move(handle, toLane, Directory.of(map, context.random(), ClockReading.NONE));
+  }
+
+  /**
+   * A delay for a source that has sent more than the lane takes. Retries cost as much as new
+   * frames, so it grows with the number of sources, and it is spread so that they do not all return
+   * at once.
+   */
+  long retryDelayNs() {
+    heldBackFrames++;
+    long leastNs =
+        Math.clamp(draft.state().openSources() * RETRY_NS_A_SOURCE, MIN_RETRY_NS, MAX_RETRY_NS);
+    return leastNs + context.random().nextLong(leastNs);
+  }
+
+  long creditNs(long nowNs) {
+    return admission.creditNs(nowNs);
+  }
+
+  /** Frames that were on their way may still arrive after the term has ended. */
+  boolean canAnswer() {
+    return !resigned && draft.waitingReplies() <= MAX_WAITING_REPLIES;
+  }
+
+  void take(Source source, DataFrame frame, byte[] bytes, long nowNs, FrameIntake.Refusals refusals) {
+    source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
+    intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
+    if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
+      heldBackFrames++;
+      watch.heldBack(source);
+    }
+    finishTaking();
+  }
+
+  private void finishTaking() {
+    intake.settle();
+    if (draft.size() >= entryBytes) {
+      draft.frontier(draft.state().frontier());
+    }
+  }
+
+  /** Notes a reply that needed no commit, since a lane that has many is not quiet. */
+  void countReply() {
+    earlyEntries.replyWaits(false);
+  }
+
+  void afterCommit(Runnable reply) {
+    afterCommit(reply, true);
+  }
+
+  /** A reply that nobody is waiting for is worth no entry of its own. */
+  void afterCommit(Runnable reply, boolean awaited) {
+    draft.afterCommit(reply);
+    earlyEntries.replyWaits(awaited);
+    if (ticksAhead > 1 && !resigned) {
+      ticking.cancel();
+      planTick(1);
+    }
+  }
+
+  private void follow(ClusterMap newer) {
+    long trimOffset = newer.log(lane).trimOffset();
+    if (trimOffset > map.log(lane).trimOffset()) {
+      // The draft decides, because an entry in flight may have reopened a retired source.
+      committed.forget(draft.state().trim(trimOffset));
+    }
+    map = newer;
+    standbys.follow(newer);
+    misfits.follow(newer);
+    ruleFrontiers.follow(newer);
+    admission.follow(map, lane);
+    nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
+    marks.report(map, committed);
+  }
+
+  private void tick() {
+    boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
+    majority.ask(map, lane);
+    postWatermark.ask(map);
+    newSourceWait.ask(map);
+    boolean asksNodes = majority.isAsking() || !postedTypes.all().isEmpty();
+    planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
+    earlyEntries.tick();
+    rollback.tick(map);
+    timeDoubts.log(map, lane);
+    shedder.advise(this::move);
+    standbys.tick();
+    admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
+    admission.setCutOff(clock.nowNs() - majority.heardNs() > SourceWatch.OUTAGE_NS);
+    admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
+
+    boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
+    // Under a stream of posts one entry is nearly always in flight, and those move no frontier.
+    long inFlight = draft.entriesInFlight();
+    // Nor does one that is written while newcomers are awaited, as after each slow commit.
+    int mostInFlight = watch.waitsForNewcomers() ? 0 : 1;
+    boolean due =
+        (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
+    if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
+      if (ChangeMarks.isDue(map, draft.state().frontier())) {
+        postedSources.declareToAll(marks.newestTypes(map));
+        bridges.rulesChanged();
+        senderDelays.rulesChanged();
+      }
+      LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
+      next = senderDelays.hold(postWatermark.hold(newSourceWait.hold(map, next)));
+      next = refusedPosts.settle(next, clock.nowNs());
+      draft.frontier(
+          marks.mark(map, next.withPosted(postedTypes.all()), draft.state().greatestNs()));
+      advancedAtNs = context.monotonicNs();
+    }
+  }
+
+  /** Lanes with the same pace tick together, so that they share their wake-ups and syncs. */
+  private void planTick(int ticks) {
+    long periodNs = ticks * TICK_NS;
+    long sinceNs = Math.floorMod(clock.nowNs() + LEAD_NS + TICK_NS / 4, periodNs) - TICK_NS / 4;
+    ticksAhead = ticks;
+    ticking = context.schedule(periodNs - sinceNs, this::tick);
+  }
+
+  private void move(Source source, int toLane) {
+    Reply.Directory directory = Directory.of(map, context.random(), ClockReading.NONE);
+    boolean takesNew =
+        directory.lanes().stream().anyMatch(other -> other.id() == toLane && other.takesNew());
+    if (takesNew && source.session != null) {
+      source.session.reply(new Reply.Move(source.handle, toLane, directory));
+    }
+  }
+
+  private void reportLoad() {
+    double seconds = REPORT_NS / 1e9;
+    long events = committed.accepted() - reportedEvents;
+    double cores = shedder.measure(REPORT_NS);
+    shedder.planForZones(map, context.self().node(), context.random());
+    context.send(
+        Address.agent(context.self().node()),
+        new LaneLoad(lane, cores, events / seconds, connections));
+    reportedEvents = committed.accepted();
+  }
+
+  private LaneStatus status(boolean allSources) {
+    LaneState state = draft.state();
+    Map<String, Long> byType = postedSources.acceptedByType();
+    for (DeclaredTypes declared : state.declarations()) {
+      for (int i = 0; i < declared.taken.length; i++) {
+        byType.merge(declared.names.get(i), declared.taken[i], Long::sum);
+      }
+    }
+    long refused = state.sources().stream().mapToLong(source -> source.refused).sum();
+    return new LaneStatus(
+        lane,
+        clock.nowNs(),
+        committed.frontier(),
+        admission.pressure(),
+        watch.waitsForNewcomers() || newSourceWait.areAwaited(),
+        postWatermark.overdueNodes(),
+        state.openSources(),
+        connections,
+        standbys.parked(),
+        standbys.isComplete(),
+        committed.accepted(),
+        byType,
+        refused,
+        heldBackFrames,
+        LaneStatus.describeSources(state, watch, allSources));
+  }
+}

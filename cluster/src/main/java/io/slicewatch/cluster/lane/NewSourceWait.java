@@ -1,0 +1,97 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Context;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * After every node was down, holds all rules once for as long as a silent source is waited for.
+ * Sources that started meanwhile have reached no lane, so nothing else waits for them. As for a
+ * silent source, only time in which the lane could have heard them counts.
+ *
+ * <p>The log records the voters' processes. A primary whose own process is not among them waits,
+ * until one of those processes turns out to have survived. Only the rules' types are held, and not
+ * the common frontier, so the lane goes on taking events at its full rate.
+ */
+final class NewSourceWait {
+  /** What is left of a wait is logged in these steps, so that a new primary can go on with it. */
+  private static final long STEP_NS = 1_000_000_000;
+
+  private final Context context;
+  private final NodeServices services;
+  private final EntryDraft draft;
+  private final SourceWatch watch;
+
+  /** What was left of a wait that an earlier primary began. */
+  private final long inheritedNs;
+
+  /** How long the lane must have listened in this term before the wait is over. */
+  private long waitNs;
+
+  /** The recorded processes, while it is not known whether any has survived. */
+  private Map<Integer, Long> unheard = Map.of();
+
+  NewSourceWait(
+      Context context,
+      NodeServices services,
+      EntryDraft draft,
+      SourceWatch watch,
+      ClusterMap map,
+      boolean newLane) {
+    this.context = context;
+    this.services = services;
+    this.draft = draft;
+    this.watch = watch;
+    Note.Voters before = draft.state().voters();
+    inheritedNs = before.newcomerWaitNs();
+    waitNs = inheritedNs;
+    if (!newLane && !before.bootIdByNode().containsValue(services.bootId())) {
+      unheard = before.bootIdByNode();
+      waitNs = map.sourceWaitNs();
+    }
+  }
+
+  boolean areAwaited() {
+    return watch.listenedNs() < waitNs;
+  }
+
+  /** Call this every tick. */
+  void ask(ClusterMap map) {
+    if (areAwaited()) {
+      unheard.keySet().forEach(node -> context.send(PostDesk.address(node), new PostDesk.Ask()));
+    }
+    Map<Integer, Long> bootIds = new TreeMap<>();
+    for (int node : map.voters()) {
+      Member voter = map.member(node);
+      if (voter != null) {
+        bootIds.put(node, voter.bootId());
+      }
+    }
+    Note.Voters voters =
+        new Note.Voters(
+            bootIds, Math.ceilDiv(Math.max(0, waitNs - watch.listenedNs()), STEP_NS) * STEP_NS);
+    if (!voters.equals(draft.state().voters())) {
+      draft.note(voters);
+    }
+  }
+
+  void heard(int node, long bootId) {
+    if (Long.valueOf(bootId).equals(unheard.get(node))) {
+      unheard = Map.of();
+      waitNs = inheritedNs;
+    }
+  }
+
+  LaneFrontier hold(ClusterMap map, LaneFrontier next) {
+    if (!areAwaited()) {
+      return next;
+    }
+    Map<String, Long> limits = new HashMap<>();
+    services.programs().latest(map).types().forEach(type -> limits.put(type.name(), 0L));
+    return next.holding(limits, draft.state().frontier());
+  }
+}

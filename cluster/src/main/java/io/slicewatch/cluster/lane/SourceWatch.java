@@ -1,0 +1,292 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.node.Reconnections;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.wire.Protocol;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Turns the sources' promises into frontiers, and silence into gaps.
+ *
+ * <p>Sources that keep up share one common frontier, so that shards sort once for all rules. A
+ * source that falls behind the others is overdue, and holds back only the types that it declared.
+ * One that stays behind what has been judged, as with a wrong clock, counts as silent.
+ *
+ * <p>Silence is measured on a clock of its own, which runs only while the lane commits and hears a
+ * {@link MajorityContact}, and its node has no sources waiting to be heard. A pause, an outage, a split of
+ * the cluster or another lane's failover therefore counts against no source.
+ */
+final class SourceWatch {
+  /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
+  static final long NEWCOMER_SLACK_NS = 300_000_000;
+
+  private static final long CROWDED_PERIOD_NS = 2 * Protocol.PERIOD_NS;
+
+  /** A longer time between two commits is an outage, in which the lane heard nobody. */
+  static final long OUTAGE_NS = 1_000_000_000;
+
+  // After an outage of the lane, the frontier waits for sources that were born during it. Emitters
+  // try often in the time that a failover takes, and then less and less, so the wait grows.
+  private static final long FAILOVER_NS = 4_000_000_000L;
+  private static final long WAIT_AFTER_FAILOVER_NS = 500_000_000;
+  private static final long WAIT_AFTER_OUTAGE_NS = 3_000_000_000L;
+
+  /** While sources are still finding a new primary, the others may be queueing behind them. */
+  private static final long RECONNECTING_NS = 1_000_000_000;
+
+  /** An emitter that is kept out tries another node every two seconds. */
+  private static final long KEPT_OUT_NS = 5_000_000_000L;
+
+  /** A source counts as held back, not as overdue, for this long after backpressure. */
+  private static final long HELD_BACK_NS = 2_000_000_000;
+
+  /** Silence is logged in these steps, and a new primary gives every source one more to find it. */
+  private static final long SILENCE_STEP_NS = 5_000_000_000L;
+
+  /** Own times that rise by less stand still, since each tag and post lifts them a little. */
+  private static final long LEAST_RISE_NS = 1_000_000;
+
+  private final Context context;
+  private final Reconnections reconnections;
+  private final LaneState state;
+  private final SourceGaps gaps;
+  private final ClusterClock clock;
+  private final MajorityContact majority;
+  private final int crowd;
+  private long listenedNs;
+  private long lastCommitNs;
+  private long frozenUntilNs;
+  private long lastSourceWaitNs;
+
+  SourceWatch(
+      Context context,
+      NodeServices services,
+      LaneState state,
+      SourceGaps gaps,
+      MajorityContact majority,
+      int crowd,
+      boolean newLane) {
+    this.crowd = crowd;
+    this.context = context;
+    this.reconnections = services.reconnections();
+    this.state = state;
+    this.gaps = gaps;
+    this.clock = services.clock();
+    this.majority = majority;
+    this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
+    // However short the change of primary was, a source that was born in it must find the new one.
+    this.frozenUntilNs = newLane ? 0 : clock.nowNs() + NEWCOMER_SLACK_NS;
+    for (Source source : state.sources()) {
+      source.holdsFrontier = source.phase == Note.Phase.WATCHED || source.isBack;
+      source.awaitsReconnect = source.holdsFrontier;
+      source.heardAtNs = -source.silentNs;
+      boolean hasReachedFloor = source.phase == Note.Phase.WATCHED && !source.isInArrears();
+      source.promiseNs = hasReachedFloor ? state.floorNs(source) : source.sinceNs - 1;
+      source.promiseNs =
+          Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
+    }
+  }
+
+  void committed() {
+    long nowNs = clock.nowNs();
+    long inTouchNs = majority.heardNs();
+    long sinceNs = inTouchNs - lastCommitNs;
+    if (sinceNs <= OUTAGE_NS) {
+      boolean sourcesMayWait = reconnections.areExpected(nowNs) || context.keepsClientsWaiting();
+      listenedNs += sourcesMayWait ? 0 : Math.max(0, sinceNs);
+    } else {
+      long waitNs =
+          Math.clamp(
+              WAIT_AFTER_FAILOVER_NS + sinceNs - FAILOVER_NS,
+              WAIT_AFTER_FAILOVER_NS,
+              WAIT_AFTER_OUTAGE_NS);
+      frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
+    }
+    lastCommitNs = inTouchNs;
+  }
+
+  /** The cluster had no room for some source, and cannot tell which. So it blames none for now. */
+  void sourceWasKeptOut() {
+    reconnections.expectUntil(clock.nowNs() + KEPT_OUT_NS);
+  }
+
+  /** The source is alive and has moved on, so the lane waits for it again. */
+  void heard(Source source) {
+    if (source.awaitsReconnect) {
+      source.awaitsReconnect = false;
+      reconnections.expectUntil(clock.nowNs() + RECONNECTING_NS);
+    }
+    source.heardAtNs = listenedNs;
+    source.activeAtNs = listenedNs;
+    source.holdsFrontier = !source.ended();
+    gaps.noteReturn(source);
+  }
+
+  /**
+   * The source has sent new records, which is a sign of life unless all were refused or repeats.
+   * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
+   */
+  void sent(Source source, boolean allRefused) {
+    boolean isStuck = source.info.ownTimes() && source.lastNs < source.sentUntilNs + LEAST_RISE_NS;
+    source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
+    reached(
+        source,
+        allRefused || isStuck || source.lastNs <= source.repeatsUntilNs ? 0 : Long.MAX_VALUE);
+  }
+
+  /**
+   * Takes a sign of life that shows a source to have got as far as this time. From a source with
+   * its own times it counts only if that time is still to be judged, or will be once the source's
+   * usual lag has passed. Otherwise a clock that is an hour behind would stop the rules for an
+   * hour.
+   *
+   * <p>The frontier has left every silent source behind. So one of those is awaited again if it is
+   * back after a real silence, or is near enough to catch up within the wait.
+   */
+  private void reached(Source source, long timeNs) {
+    boolean mayBeBehind =
+        source.info.ownTimes()
+            && timeNs < state.frontier().commonNs()
+            && !source.awaitedTypes().isEmpty();
+    long behindNs = mayBeBehind ? state.floorNs(source) - source.usualLagNs - timeNs : 0;
+    boolean wasQuiet = listenedNs - source.activeAtNs > lastSourceWaitNs;
+    source.activeAtNs = listenedNs;
+    if (timeNs <= source.repeatsUntilNs) {
+      return;
+    }
+    if (behindNs <= 0 || (!source.holdsFrontier && (wasQuiet || behindNs < lastSourceWaitNs))) {
+      heard(source);
+    }
+  }
+
+  /** Takes a promise. One that is stuck in the past is as good as silence. */
+  void promised(Source source, long promiseNs, long nowNs) {
+    if (promiseNs > source.promiseNs) {
+      long formerNs = source.promiseNs;
+      source.promiseNs = Math.max(formerNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
+      gaps.notePromiseBeforeGuess(source, formerNs);
+      reached(source, source.promiseNs);
+    }
+  }
+
+  /**
+   * Takes a promise as a source with its own times put it. One that rises is a sign of life, even
+   * while it is short of what the lane has taken for granted, or of a promise from before a
+   * restart. A fall that a clock's error explains is ignored, so that a stuck promise cannot seem
+   * to move. So is a second fall with no progress between, as of a client that keeps starting over.
+   */
+  void stated(Source source, long promiseNs) {
+    if (promiseNs > source.statedNs) {
+      source.statedNs = promiseNs;
+      reached(source, promiseNs);
+    } else if (promiseNs > 0
+        && promiseNs < source.statedNs - Protocol.MAX_ERROR_NS
+        && source.promiseNs > source.promiseAtFallNs) {
+      if (source.statedNs != Long.MAX_VALUE) {
+        source.promiseAtFallNs = source.promiseNs;
+      }
+      source.statedNs = promiseNs;
+    }
+  }
+
+  /** The lane will not take a source's next events yet, which is no fault of the source. */
+  void heldBack(Source source) {
+    source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;
+    source.inheritedAtNs = listenedNs;
+    heard(source);
+  }
+
+  boolean isHeldBack(Source source) {
+    return source.heldBackUntilNs > lastCommitNs;
+  }
+
+  /** How often sources should send. One is overdue when it is this much behind the slack. */
+  long periodNs(long sourceWaitNs) {
+    boolean patient = sourceWaitNs >= 10 * CROWDED_PERIOD_NS;
+    return patient && state.openSources() >= crowd ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
+  }
+
+  /** For how long in this term the lane could have heard a source. */
+  long listenedNs() {
+    return listenedNs;
+  }
+
+  long silentForNs(Source source) {
+    return listenedNs - source.heardAtNs;
+  }
+
+  /** Whether the frontier stands still for sources that were born during an outage. */
+  boolean waitsForNewcomers() {
+    return clock.nowNs() < frozenUntilNs || isInOutage();
+  }
+
+  boolean isInOutage() {
+    return clock.nowNs() - lastCommitNs > OUTAGE_NS;
+  }
+
+  /**
+   * Opens and ends the gaps that are due, and gives the next frontier.
+   *
+   * @param horizonNs the latest time that the lane admits at present
+   */
+  LaneFrontier advance(long sourceWaitNs, long horizonNs) {
+    lastSourceWaitNs = sourceWaitNs;
+    LaneFrontier before = state.frontier();
+    if (waitsForNewcomers()) {
+      return before;
+    }
+    long commonNs = Math.min(clock.confirmedNs() - NEWCOMER_SLACK_NS, majority.heardNs());
+    long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
+    // Most sources share their list of types, which may be long.
+    IdentityHashMap<List<String>, Long> overdue = new IdentityHashMap<>();
+    for (Source source : state.sources()) {
+      if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
+        continue;
+      }
+      if (source.promiseNs >= before.commonNs()
+          && (source.promiseNs >= overdueNs || isHeldBack(source))) {
+        commonNs = Math.min(commonNs, source.promiseNs);
+      } else {
+        overdue.merge(source.awaitedTypes(), source.promiseNs, Math::min);
+      }
+    }
+    commonNs = Math.max(commonNs, before.commonNs());
+    return new LaneFrontier(
+        commonNs, lagging(overdue, before, commonNs), before.change(), before.markNs());
+  }
+
+  private boolean isStillAwaited(Source source, long sourceWaitNs) {
+    gaps.noteArrears(source);
+    gaps.noteSilence(source, silentForNs(source) / SILENCE_STEP_NS * SILENCE_STEP_NS);
+    if (silentForNs(source) > sourceWaitNs
+        && listenedNs > Math.min(sourceWaitNs, SILENCE_STEP_NS)) {
+      source.holdsFrontier = false;
+      gaps.noteReturn(source);
+      if (!source.hasOpenGap()) {
+        gaps.open(source);
+      }
+    } else if (source.hasOpenGap() && source.promiseNs >= state.floorNs(source)) {
+      gaps.caughtUp(source);
+    }
+    return source.holdsFrontier;
+  }
+
+  private static Map<String, Long> lagging(
+      IdentityHashMap<List<String>, Long> overdue, LaneFrontier before, long commonNs) {
+    Map<String, Long> lagging = new TreeMap<>();
+    overdue.forEach((types, promiseNs) -> {
+      for (String type : types) {
+        long frontierNs = Math.max(promiseNs, before.ofType(type));
+        if (frontierNs < commonNs) {
+          lagging.merge(type, frontierNs, Math::min);
+        }
+      }
+    });
+    return lagging;
+  }
+}

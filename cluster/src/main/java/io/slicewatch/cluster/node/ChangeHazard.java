@@ -1,0 +1,82 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.rules.LostKeys;
+import io.slicewatch.rules.RepeatingTimers;
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * A reason to refuse a change of rules for as long as some rules have live instances.
+ *
+ * @param harm what the change would do to those rules, which are named after it
+ */
+record ChangeHazard(List<String> rules, String harm, String remedy) {
+  private static final int MOST_NAMED_RULES = 5;
+  private static final String FRESH_OR_ANEW =
+      "Pass --fresh if no earlier event matters to the new text. Otherwise apply the file without"
+          + " the rule and then with it: its instances are forgotten, and its past is a gap.";
+
+  /** See {@link RuleFileMerge#displacedRules}. */
+  static ChangeHazard ofDisplacing(Map<String, List<String>> rulesByFile) {
+    return new ChangeHazard(
+        rulesByFile.values().stream().flatMap(List::stream).toList(),
+        "the cluster already has %s, with none of the rules that you gave. Replacing that would remove"
+            .formatted(String.join(" and ", rulesByFile.keySet())),
+        ("If those rules are someone else's, rename your file. To remove them, first run"
+                + " `slicewatch rules remove %s`.")
+            .formatted(String.join(" ", rulesByFile.keySet())));
+  }
+
+  /** See {@link LostKeys}. */
+  static ChangeHazard ofLosingKeys(Program present, RuleSet before, RuleSet after) {
+    return new ChangeHazard(
+        changedRules(present, before, after, (old, next) -> LostKeys.arePossible(old, next, after)),
+        "a key could break both the old and the new text, and get no verdict, after this edit of",
+        FRESH_OR_ANEW);
+  }
+
+  /** See {@link RepeatingTimers#outlastEdit}. */
+  static ChangeHazard ofRepeatingTimers(Program present, RuleSet before, RuleSet after) {
+    return new ChangeHazard(
+        changedRules(present, before, after, RepeatingTimers::outlastEdit),
+        "the old text's repeating timer would go on failing at its old pace, as suspects, after"
+            + " this edit of",
+        FRESH_OR_ANEW);
+  }
+
+  /** Every version that still runs hands its keys to the new text, so each is tested with it. */
+  private static List<String> changedRules(
+      Program present, RuleSet before, RuleSet after, BiPredicate<Rule, Rule> isHarmful) {
+    List<RuleChange> changes = RuleChange.between(before, after);
+    List<String> rules = new ArrayList<>();
+    for (int i = 0; i < after.rules().size(); i++) {
+      Rule next = after.rules().get(i);
+      if (changes.get(i).kind() == RuleChange.Kind.CHANGED
+          && present.rulesNamed(next.name()).stream()
+              .filter(old -> old.untilNs() == Long.MAX_VALUE)
+              .anyMatch(old -> isHarmful.test(old.written(), next))) {
+        rules.add(next.name());
+      }
+    }
+    return rules;
+  }
+
+  String refusal(InstanceCheck.Finding finding) {
+    int named = Math.min(rules.size(), MOST_NAMED_RULES);
+    return "nothing was changed: %s %s%s, and %s.\n%s"
+        .formatted(
+            harm,
+            String.join(", ", rules.subList(0, named)),
+            named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
+            finding == InstanceCheck.Finding.SOME
+                ? "there are live instances"
+                : "there may be live instances, since a shard has not judged the latest events",
+            remedy);
+  }
+}

@@ -1,0 +1,263 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.node.HeapShare;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.rules.program.Program;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
+final class ShardIntake {
+  /** A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. */
+  private static final int SHARES = 7;
+
+  /** A crowd may give a gap, so its limit is a last resort, which borrows other shares' room. */
+  private static final int CROWD_SHARES = 4;
+
+  private static final long LEAST_CROWD_BYTES = 32 << 20;
+
+  private static final int BUSY_SHARES = 2;
+
+  private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** Lanes take turns at being the slowest. Only one that stands still this long excuses a copy. */
+  private static final long BLOCKED_NS = 2 * SECOND_NS;
+
+  private static final long MIN_WINDOW_BYTES = 4 << 10;
+  private static final long MAX_WINDOW_BYTES = 16 << 20;
+
+  private final ShardSite site;
+  private final DiskSpill spill;
+  private final Parts parts;
+  private final Map<Integer, LaneInput> lanes = new TreeMap<>();
+  private Inbox inbox;
+  private Program program;
+  private int change;
+  private long shareBytes;
+  private double windowSeconds;
+  private long reliefNs;
+  private long events;
+  private long entryBytes;
+  private long followedNs;
+  private long lastCommonNs;
+  private long movedNs;
+  private boolean blocked;
+
+  /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
+  ShardIntake(ShardSite site, Map<Integer, Long> offsets, Runnable loaded, Parts parts) {
+    this.site = site;
+    this.parts = parts;
+    this.spill = new DiskSpill(site.context, site.folder(), loaded);
+    this.change = site.change();
+    this.program = site.program();
+    this.inbox = newInbox();
+    openLanes(offsets);
+  }
+
+  private Inbox newInbox() {
+    Inbox empty = new Inbox(program, site.inputSources(), spill);
+    empty.onNotice(parts::foresee);
+    limitCrowds(empty);
+    return empty;
+  }
+
+  private void limitCrowds(Inbox of) {
+    long bytes = CROWD_SHARES * HeapShare.WINDOWS.bytes(site.services.memoryBytes(), 1);
+    of.limitCrowds(Math.max(LEAST_CROWD_BYTES, bytes), (int) Math.max(1, site.copiesHere()));
+  }
+
+  private void openLanes(Map<Integer, Long> offsets) {
+    ClusterMap map = site.map();
+    for (LogChain lane : map.lanes()) {
+      long offset = offsets.getOrDefault(lane.id(), 0L);
+      lanes.computeIfAbsent(lane.id(), _ -> new LaneInput(lane, offset, site.context.random()));
+    }
+    shareBytes = site.shareOf(HeapShare.INPUT) / SHARES;
+    limitCrowds(inbox);
+    if (lanes.values().stream().anyMatch(LaneInput::isUrgent)) {
+      follow();
+    }
+  }
+
+  /** Takes in the newest map's lanes and program. */
+  void mapChanged() {
+    if (change != site.change()) {
+      change = site.change();
+      program = site.program();
+      inbox.setProgram(program);
+      lanes.values().forEach(LaneInput::resubscribe);
+    }
+    openLanes(Map.of());
+  }
+
+  /** Tells whether the delivery was the next of its lane. */
+  boolean take(Delivery delivery) {
+    LaneInput lane = lanes.get(delivery.lane());
+    if (lane == null) {
+      return false;
+    }
+    reliefNs = Math.max(reliefNs, delivery.reliefNs());
+    long before = inbox.memoryBytes();
+    int taken = lane.take(delivery, change, inbox);
+    lane.recent.add(inbox.memoryBytes() - before, site.context.monotonicNs());
+    if (taken >= 0) {
+      events += taken;
+      entryBytes += delivery.entryBytes();
+    }
+    return taken >= 0;
+  }
+
+  /** Whether events are held here that came in entries which their lane has lost. */
+  boolean holdsLost(Delivery delivery, Loss loss) {
+    return delivery.fromOffset() > loss.fromOffset()
+        && inbox.lowestOffset(delivery.lane()) < delivery.fromOffset();
+  }
+
+  /** Lets go of all that is held, and asks the lanes for it again. */
+  void readAgain() {
+    lanes.values().forEach(lane -> lane.rewind(offset(lane)));
+    inbox.clear();
+    inbox = newInbox();
+  }
+
+  /** See {@link Delivery#reliefNs}. */
+  long reliefNs() {
+    return reliefNs;
+  }
+
+  @Nullable LaneInput lane(int id) {
+    return lanes.get(id);
+  }
+
+  Inbox inbox() {
+    return inbox;
+  }
+
+  Frontiers frontiers() {
+    return new Frontiers(program, lanes.values());
+  }
+
+  /**
+   * Lets go of what has been applied and makes room for more, after a turn of work.
+   *
+   * @param progressNs see {@link LaneInput#worked}
+   */
+  void worked(IntToLongFunction cutNs, long commonNs, long progressNs) {
+    long nowNs = site.context.monotonicNs();
+    if (commonNs != lastCommonNs || progressNs != Long.MAX_VALUE) {
+      lastCommonNs = commonNs;
+      movedNs = nowNs;
+    }
+    blocked =
+        nowNs - movedNs >= BLOCKED_NS
+            && lanes.values().stream().anyMatch(lane -> lane.isStoppedAt(commonNs));
+    if (inbox.isDamaged()) {
+      Shard.LOG.warn("{} found its spilled input damaged, and reads it again", site);
+      readAgain();
+    }
+    long maxBytes = shareBytes + busyBytes();
+    // A copy that is behind has its lanes' whole windows here, and then none of them is on its way.
+    long arrivedBytes = lanes.values().stream().mapToLong(LaneInput::unackedBytes).sum();
+    inbox.release(cutNs, maxBytes, arrivedBytes);
+    boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
+    long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
+    // A larger window brings more recent bytes, so all the lanes' windows need one bound.
+    windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
+    boolean urgent = false;
+    for (LaneInput lane : lanes.values()) {
+      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= shareBytes, windowBytes(lane));
+      urgent |= lane.isUrgent();
+    }
+    if (urgent || nowNs - followedNs >= FOLLOW_NS) {
+      follow();
+    }
+  }
+
+  /** A busy copy gets more than its share: a second of its input, which is what it must hold. */
+  long busyBytes() {
+    return Math.min(recentBytes(), mostBusyBytes());
+  }
+
+  private long recentBytes() {
+    long bytes = 0;
+    for (LaneInput lane : lanes.values()) {
+      bytes += lane.recent.get();
+    }
+    return bytes;
+  }
+
+  /** After an outage every copy is busy at once, so this too depends on how many there are. */
+  private long mostBusyBytes() {
+    return BUSY_SHARES * shareBytes;
+  }
+
+  /**
+   * A window that closes makes the feed route the same entries again, so it covers a long pause.
+   */
+  private long windowBytes(LaneInput lane) {
+    long busyBytes = (long) (windowSeconds * (double) lane.recent.get());
+    return Math.clamp(shareBytes / lanes.size() + busyBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  private void follow() {
+    followedNs = site.context.monotonicNs();
+    boolean urgent = false;
+    long judgedNs = parts.latestCutNs();
+    Map<Integer, Subscription> byLane = new TreeMap<>();
+    for (LaneInput lane : lanes.values()) {
+      urgent |= lane.isUrgent();
+      byLane.put(
+          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
+    }
+    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent));
+  }
+
+  private void tell(ShardMessage.Following following) {
+    site.context.send(Dispatcher.address(site.copy.node()), following);
+  }
+
+  /** For each lane, the first entry with something that some rule has not applied. */
+  Map<Integer, Long> offsets() {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    lanes.forEach((id, lane) -> offsets.put(id, offset(lane)));
+    return offsets;
+  }
+
+  private long offset(LaneInput lane) {
+    return Math.min(lane.nextOffset(), inbox.lowestOffset(lane.lane));
+  }
+
+  /** Whether a lane has dropped entries that this copy has not had. */
+  boolean isTrimmed() {
+    return lanes.values().stream()
+        .anyMatch(lane -> lane.nextOffset() < site.map().log(lane.lane).trimOffset());
+  }
+
+  boolean isAtEnd() {
+    return lanes.values().stream().allMatch(LaneInput::isAtEnd);
+  }
+
+  /** The events that have arrived, in all. */
+  long events() {
+    return events;
+  }
+
+  /** The size of the entries that the lanes have covered for this copy, in all. */
+  long entryBytes() {
+    return entryBytes;
+  }
+
+  void close() {
+    inbox.clear();
+    tell(new ShardMessage.Following(site.copy.id(), Map.of(), false));
+  }
+}

@@ -1,0 +1,47 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** What speaks for a source under one handle of a {@link LaneConnection}. */
+abstract class HandleOwner {
+  enum State {
+    APART,
+    GREETING,
+    OPEN,
+    CLOSING,
+    CLOSED
+  }
+
+  State state = State.APART;
+  @Nullable LaneConnection connection;
+  int handle;
+
+  /** Sends what is due. On a tick that is at least a promise. */
+  abstract void send(boolean tick);
+
+  abstract void receive(Reply.ToSource reply);
+
+  /** Does the upkeep that is due whether or not there is a connection. */
+  void tend() {}
+
+  void disconnected(String reason) {
+    state = State.APART;
+  }
+
+  /** Takes a handle, in place of any owner that had it. */
+  final void attach(LaneConnection newConnection, int newHandle) {
+    connection = newConnection;
+    handle = newHandle;
+    state = State.APART;
+    newConnection.seat(this);
+  }
+
+  /** Leaves its connection, in order to pick a lane again or because it has ended. */
+  void detach() {
+    if (connection != null) {
+      connection.remove(handle);
+      connection = null;
+    }
+  }
+}

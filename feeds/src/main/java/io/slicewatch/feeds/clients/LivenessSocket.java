@@ -1,0 +1,59 @@
+package io.slicewatch.feeds.clients;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether an emitter lives, by a Unix socket that it listens on. Unlike a process ID that
+ * works across containers, and unlike a file lock Node has it.
+ */
+final class LivenessSocket implements Closeable {
+  private final Path socket;
+  private @Nullable SocketChannel connection;
+
+  LivenessSocket(Path socket) {
+    this.socket = socket;
+  }
+
+  /** Returns true only on proof that the emitter will write no more. */
+  boolean hasEnded() throws IOException {
+    if (connection != null && isOpen(connection)) {
+      return false;
+    }
+    close();
+    SocketChannel attempt = SocketChannel.open(StandardProtocolFamily.UNIX);
+    try {
+      attempt.configureBlocking(false);
+      attempt.connect(UnixDomainSocketAddress.of(socket));
+      connection = attempt;
+      return false;
+    } catch (IOException failure) {
+      attempt.close();
+      return failure instanceof ConnectException || Files.notExists(socket);
+    }
+  }
+
+  private static boolean isOpen(SocketChannel connection) {
+    try {
+      return !connection.finishConnect() || connection.read(ByteBuffer.allocate(1)) >= 0;
+    } catch (IOException reset) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package io.slicewatch.feeds.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides where reading a partition starts, and goes on after its records have gone. It blocks.
+ *
+ * <p>Every command makes all of a topic's partitions known to the cluster, whoever is to read them,
+ * so that rules wait for all. They start at one time, so that no cause is read without its effect.
+ * The cluster keeps that time, in milliseconds, as the position of a log with the topic's name.
+ * That log holds the rules until the partitions do.
+ */
+final class StartOffsets {
+  private static final Logger LOG = LoggerFactory.getLogger(StartOffsets.class);
+
+  /** In place of a time, for a topic whose every record is wanted. */
+  private static final long FROM_THE_START = 0;
+
+  /** A topic whose time to start at is more recent is being started by several commands at once. */
+  private static final long STARTING_MS = Duration.ofMinutes(1).toMillis();
+
+  private final KafkaSettings settings;
+  private final Nodes nodes;
+  private final Brokers brokers;
+  private final ClusterTimes times;
+  private final Consumers consumers;
+  private final RecordReader reader;
+  private final long errorNs;
+  private final Map<String, Brokers.Topic> registered = new ConcurrentHashMap<>();
+  private final Set<Uuid> deleted = new HashSet<>();
+
+  StartOffsets(
+      KafkaSettings settings,
+      Nodes nodes,
+      Brokers brokers,
+      ClusterTimes times,
+      Consumers consumers,
+      RecordReader reader) {
+    this.consumers = consumers;
+    this.reader = reader;
+    this.settings = settings;
+    this.nodes = nodes;
+    this.brokers = brokers;
+    this.times = times;
+    this.errorNs = settings.timeError().toNanos();
+  }
+
+  /** Registers the topics when the command starts. The records so far are too old to judge. */
+  synchronized void begin(List<Brokers.Topic> topics) {
+    Relay relay = new Relay(nodes.forLog(0));
+    long nowMs = NANOSECONDS.toMillis(nowNs());
+    long proposedMs = nowMs;
+    Map<Brokers.Topic, Long> startsMs = new LinkedHashMap<>();
+    for (Brokers.Topic topic :
+        topics.stream().sorted(Comparator.comparing(Brokers.Topic::name)).toList()) {
+      long startMs = agreeOnStart(topic, proposedMs, relay);
+      proposedMs = nowMs - startMs < STARTING_MS ? startMs : proposedMs;
+      startsMs.put(topic, startMs);
+    }
+    startsMs.forEach(this::registerPartitions);
+    startsMs.forEach((topic, _) -> close(logOf(topic, topic.name()), List.of(), relay));
+  }
+
+  boolean isRegistered(Brokers.Topic topic) {
+    Brokers.Topic known = registered.get(topic.name());
+    return known != null
+        && known.id().equals(topic.id())
+        && known.partitions() >= topic.partitions();
+  }
+
+  /**
+   * Registers a topic that has gained partitions, or has been made again, while the command runs.
+   */
+  synchronized void register(Brokers.Topic topic) {
+    // A broker that lags may still tell of the topic that was deleted.
+    if (isRegistered(topic) || deleted.contains(topic.id())) {
+      return;
+    }
+    Relay relay = new Relay(nodes.forLog(0));
+    Brokers.Topic before = registered.get(topic.name());
+    registerPartitions(topic, agreeOnStart(topic, FROM_THE_START, relay));
+    close(logOf(topic, topic.name()), List.of(), relay);
+    if (before != null && !before.id().equals(topic.id())) {
+      LOG.warn("{} was deleted and made again. What was unread of it is a gap", topic.name());
+      deleted.add(before.id());
+      before.all().forEach(id -> close(logOf(before, id), List.of(untilNow()), relay));
+    }
+  }
+
+  /**
+   * Gives the time that the topic's partitions start at. The first command to propose one decides.
+   */
+  private long agreeOnStart(Brokers.Topic topic, long proposedMs, Relay relay) {
+    RelayedLog log = logOf(topic, topic.name());
+    long startMs = relay.ask(log).position();
+    if (startMs != RelayBatch.NO_POSITION) {
+      return startMs;
+    }
+    // An earlier release kept no such time, so a partition that it never read is an added one.
+    boolean wasRead = !where(topic.all(), id -> isKnown(topic, id)).isEmpty();
+    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), relay).position();
+  }
+
+  private void registerPartitions(Brokers.Topic topic, long startMs) {
+    List<TopicPartition> unknown = where(topic.all(), id -> !isKnown(topic, id));
+    where(unknown, id -> register(topic, id, MILLISECONDS.toNanos(startMs)));
+    Brokers.Topic before = registered.get(topic.name());
+    List<TopicPartition> added = new ArrayList<>(unknown);
+    if (before != null && before.id().equals(topic.id())) {
+      added.addAll(
+          topic
+              .all()
+              .subList(Math.min(before.partitions(), topic.partitions()), topic.partitions()));
+    }
+    TopicPartition sibling =
+        topic.all().stream().filter(id -> !added.contains(id)).findFirst().orElse(null);
+    if (sibling != null && !where(added, id -> brokers.oldest(id).offset() >= 0).isEmpty()) {
+      // Those records may be late in their own lane. This partition has held the rules until now.
+      LOG.warn(
+          "a new partition of {} had records before it was found, which are a gap", topic.name());
+      tell(logOf(topic, sibling), List.of(untilNow()), false, new Relay(nodes.forLog(0)));
+    }
+    registered.put(topic.name(), topic);
+  }
+
+  /** Tests partitions side by side. */
+  private static List<TopicPartition> where(
+      List<TopicPartition> ids, Predicate<TopicPartition> test) {
+    Map<TopicPartition, CompletableFuture<Boolean>> results = new HashMap<>();
+    ids.forEach(id ->
+        results.put(
+            id, CompletableFuture.supplyAsync(() -> test.test(id), Thread::startVirtualThread)));
+    return ids.stream().filter(id -> requireNonNull(results.get(id)).join()).toList();
+  }
+
+  private boolean isKnown(Brokers.Topic topic, TopicPartition id) {
+    Relay relay = new Relay(nodes.forLog(id.partition()));
+    return relay.ask(logOf(topic, id)).position() != RelayBatch.NO_POSITION;
+  }
+
+  private RelayBatch.Loss untilNow() {
+    return new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs() + errorNs);
+  }
+
+  /** Tells whether the partition starts where this command says, and not where another did. */
+  private boolean register(Brokers.Topic topic, TopicPartition id, long startNs) {
+    Relay relay = new Relay(nodes.forLog(id.partition()));
+    RelayedLog log = logOf(topic, id);
+    long first = brokers.start(id);
+    long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
+    Brokers.Oldest oldest = brokers.oldest(id);
+    List<RelayBatch.Loss> losses = new ArrayList<>();
+    if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
+      // A writer whose records are followed may have been any time behind.
+      long fromNs = followsProducers() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
+      LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
+    } else {
+      LOG.info("{} starts at offset {}", id, start);
+    }
+    if (first > 0 && nowNs() - startNs > MILLISECONDS.toNanos(STARTING_MS)) {
+      losses.add(
+          new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
+      LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
+    }
+    return send(log, start, losses, relay).position() == start;
+  }
+
+  /** Starts at the cluster's position. */
+  Partition open(TopicPartition id, Relay relay) {
+    Brokers.Topic topic = brokers.describe(id.topic()).join();
+    register(topic);
+    RelayedLog log = logOf(topic, id);
+    RelayBatch.Receipt kept = relay.ask(log);
+    if (kept.position() == RelayBatch.NO_POSITION) {
+      throw new UnknownTopicOrPartitionException("its topic has no such partition");
+    }
+    LOG.info("{} goes on from offset {}", id, kept.position());
+    brokers.connectTo(topic.copiesOf(id));
+    RecentIds ids = new RecentIds(settings.format().idWindow());
+    if (settings.format().dropsRepeats() && kept.position() > 0) {
+      try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
+        ids.recall(consumer, id, kept.position(), reader);
+      }
+    }
+    return new Partition(
+        topic,
+        brokers.policy(id.topic()),
+        log,
+        errorNs,
+        relay,
+        kept.position(),
+        Bookmark.unpack(kept.bookmark()),
+        new Partition.Reading(reader, ids, settings.heartbeats().size()));
+  }
+
+  /**
+   * Deals with a partition that lacks the offset that was to be read next, or what was before it.
+   *
+   * @return false if the topic is a new one, whose partitions must be opened afresh
+   */
+  boolean recover(TopicPartition id, Partition partition) {
+    if (!brokers.describe(id.topic()).join().id().equals(partition.topic().id())) {
+      return false;
+    }
+    long start = brokers.start(id);
+    long next = partition.fetchedUntil().offset();
+    if (start <= next) {
+      throw new KafkaProblem(
+          ("Kafka has lost records of %s that were counted, before offset %d, and may use their"
+                  + " offsets again. Go on with a new --group, and retire the old group's sources")
+              .formatted(id, next),
+          true);
+    }
+    LOG.warn("offsets {} to {} of {} were deleted unread, and are a gap", next, start - 1, id);
+    partition.lose(start, nowNs());
+    return true;
+  }
+
+  private void close(RelayedLog log, List<RelayBatch.Loss> losses, Relay relay) {
+    tell(log, losses, true, relay);
+  }
+
+  /** Says something of a log at whatever position it has, and leaves it there. */
+  private void tell(RelayedLog log, List<RelayBatch.Loss> losses, boolean closes, Relay relay) {
+    long position = RelayBatch.NO_POSITION;
+    for (RelayBatch.Receipt kept = relay.ask(log); kept.position() != position; ) {
+      position = kept.position();
+      RelayBatch.Header header =
+          new RelayBatch.Header(
+              log, position, position, errorNs, 0, 0, losses, closes, kept.bookmark());
+      kept = relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
+    }
+  }
+
+  /** Sends a batch without records or a promise. */
+  private RelayBatch.Receipt send(
+      RelayedLog log, long position, List<RelayBatch.Loss> losses, Relay relay) {
+    RelayBatch.Header header =
+        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, false);
+    return relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
+  }
+
+  private RelayedLog logOf(Brokers.Topic topic, TopicPartition id) {
+    return logOf(topic, id.topic() + "-" + id.partition());
+  }
+
+  /** The cluster keeps a position under this name and hash, so neither may ever change. */
+  private RelayedLog logOf(Brokers.Topic topic, String name) {
+    return new RelayedLog(
+        name,
+        Hashing.komihash5_0().hashCharsToLong(settings.group() + "/" + topic.id()),
+        settings.types(),
+        settings.layout(),
+        settings.maxDelay().toNanos(),
+        null,
+        settings.oneProducer(),
+        null,
+        followsProducers(),
+        null);
+  }
+
+  private boolean followsProducers() {
+    return settings.followsRecords() || !settings.heartbeats().isEmpty();
+  }
+
+  private long nowNs() {
+    return times.readings().earliestAt(System.nanoTime());
+  }
+}

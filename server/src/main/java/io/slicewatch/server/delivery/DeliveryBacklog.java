@@ -1,0 +1,519 @@
+package io.slicewatch.server.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.server.delivery.Notification.Group;
+import io.slicewatch.server.delivery.Notification.Loss;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a destination has yet to be told, and which part of that to send next.
+ *
+ * <p>It counts every verdict and keeps the first few of each rule, so a storm takes bounded room.
+ * New verdicts of one subject go out together. If the receiver refuses them, they are set aside by
+ * rule and tried in ever smaller parts, in turn with the new ones, which so never wait for long.
+ * Those that have failed alone may do so for ever, and come last.
+ *
+ * <p>A verdict is given up only if the receiver keeps blaming it alone, has taken another verdict
+ * since it first did, and takes an empty test in between. One that is busy or down, or has a wrong
+ * address or token, loses nothing.
+ *
+ * <p>A withdrawal waits for its violation, if that is still to be spelt out.
+ */
+final class DeliveryBacklog {
+  private static final int LISTED_FOR_A_RULE = 100;
+  private static final int LISTED_IN_ALL = 1000;
+  private static final int MAX_LOSSES = 20;
+
+  /** Before the test, and again after it: so one bad replica of a few does not lose a verdict. */
+  private static final int REFUSALS_AROUND_TEST = 3;
+
+  /** A verdict over this size that is refused alone is tried again without its evidence. */
+  private static final int LARGE_VERDICT_BYTES = 8 << 10;
+
+  /** What has failed alone waits at most this many turns for all else. */
+  private static final int TURNS_BEFORE_LONE = 8;
+
+  /** Others' turns are 15 s apart in an outage, so a service gets minutes to start again. */
+  private static final int TURNS_AFTER_CRASH = 40;
+
+  private static final long BETWEEN_DOUBTS_NS = Duration.ofSeconds(5).toNanos();
+
+  /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
+  private static final class Entry {
+    final VerdictId id;
+    byte[] verdict;
+    long count = 1;
+    boolean wasBlamed;
+    boolean othersPassed;
+    int refusalsSinceOthersPassed;
+    @Nullable Verdict withdrawal;
+
+    Entry(Verdict verdict) {
+      this.id = verdict.id();
+      this.verdict = verdict.toBytes();
+    }
+  }
+
+  /** One rule's entries. */
+  private static final class Pile {
+    final List<Entry> entries = new ArrayList<>();
+    long from;
+    int partSize = LISTED_FOR_A_RULE;
+
+    Pile(long from) {
+      this.from = from;
+    }
+
+    List<Entry> part() {
+      return entries.subList(0, Math.min(partSize, entries.size()));
+    }
+  }
+
+  /**
+   * The piles that are sent together: a subject's new ones, or one that has been refused.
+   *
+   * @param failedAlone whether each of its verdicts has failed alone
+   */
+  private record Queue(Subject subject, @Nullable String refusedRule, boolean failedAlone) {
+    Queue(Subject subject, @Nullable String refusedRule) {
+      this(subject, refusedRule, false);
+    }
+  }
+
+  /** Stands for the rule of a queue in which the piles of several are tried again. */
+  private static final String REJOINED = "";
+
+  private static final Queue LOSSES = new Queue(Subject.UNDELIVERED, null);
+
+  private final Queue main;
+  private final long maxBytes;
+  private final Consumer<Loss> onLoss;
+
+  /** In the order of their turns. */
+  private final LinkedHashMap<Queue, Map<String, Pile>> queues = new LinkedHashMap<>();
+
+  private final Map<Subject, Long> lastSentNanos = new EnumMap<>(Subject.class);
+  private final Map<VerdictId, Entry> waitingViolations = new HashMap<>();
+  private final List<Loss> losses = new ArrayList<>();
+  private @Nullable Queue sending;
+  private long cursor;
+  private long bytes;
+  private int listed;
+
+  /** No pile has more entries than this, which saves a storm from searching for the longest. */
+  private int longestPile;
+
+  private boolean owesTest;
+  private boolean lossesWereRefused;
+  private boolean lossesWereBlamed;
+  private boolean othersPassedLosses;
+
+  /** By whether the queues have failed alone. */
+  private final Map<Boolean, Long> restUntilNanos = new HashMap<>();
+
+  private @Nullable Long newHeldUntilNanos;
+  private int turnsSinceLone;
+  private int turnsBeforeLoneIsDue;
+
+  /**
+   * @param subject gets at least every other turn
+   * @param maxBytes beyond this, only the first verdict of a rule is kept
+   */
+  DeliveryBacklog(Subject subject, long cursor, long maxBytes, Consumer<Loss> onLoss) {
+    this.main = new Queue(subject, null);
+    this.cursor = cursor;
+    this.maxBytes = maxBytes;
+    this.onLoss = onLoss;
+  }
+
+  /** Adds a verdict from the page at {@link #cursor}, and decodes it only if it is kept. */
+  void add(Subject subject, String rule, Supplier<Verdict> verdict) {
+    List<Entry> entries = pile(new Queue(subject, null), rule, cursor).entries;
+    if (entries.isEmpty() || (entries.size() < LISTED_FOR_A_RULE && makeRoom(entries))) {
+      list(subject, verdict.get(), entries);
+    } else {
+      entries.getLast().count++;
+    }
+  }
+
+  /** Tells whether a pile can have one more entry, if need be at the cost of a much longer one. */
+  private boolean makeRoom(List<Entry> wanting) {
+    while (listed >= LISTED_IN_ALL || bytes >= maxBytes) {
+      if (wanting.size() + 1 >= longestPile) {
+        return false;
+      }
+      Pile longest =
+          queues.values().stream()
+              .flatMap(piles -> piles.values().stream())
+              .max(Comparator.comparingInt(pile -> pile.entries.size()))
+              .orElseThrow();
+      longestPile = longest.entries.size();
+      if (wanting.size() + 1 < longestPile) {
+        Entry last = longest.entries.removeLast();
+        longest.entries.getLast().count += last.count;
+        forget(last, longest);
+      }
+    }
+    return true;
+  }
+
+  /** Adds a withdrawal, which is spelt out after its violation if that is still to be sent. */
+  void addWithdrawal(Verdict withdrawal) {
+    Entry violation = waitingViolations.get(withdrawal.withdraws());
+    if (violation == null || violation.withdrawal != null) {
+      add(Subject.WITHDRAWALS, withdrawal.rule().name(), () -> withdrawal);
+    } else {
+      violation.withdrawal = withdrawal;
+    }
+  }
+
+  private void list(Subject subject, Verdict verdict, List<Entry> entries) {
+    Entry entry = new Entry(verdict);
+    entries.add(entry);
+    listed++;
+    longestPile = Math.max(longestPile, entries.size());
+    bytes += entry.verdict.length;
+    if (subject == Subject.VIOLATIONS) {
+      waitingViolations.put(entry.id, entry);
+    }
+  }
+
+  /** Notes verdicts that will not be delivered, of which the receiver is then told. */
+  void lose(Loss loss) {
+    onLoss.accept(loss);
+    if (losses.size() < MAX_LOSSES) {
+      losses.add(loss);
+    } else {
+      long from = Math.min(loss.from(), losses.removeLast().from());
+      losses.add(
+          new Loss(loss.cause(), from, loss.next(), null, "more verdicts were not delivered"));
+    }
+    queues.putIfAbsent(LOSSES, Map.of());
+  }
+
+  /** Where to read on. */
+  long cursor() {
+    return cursor;
+  }
+
+  void reach(long next) {
+    cursor = Math.max(cursor, next);
+  }
+
+  /** The cursor before which nothing waits here. */
+  long settledUpTo() {
+    long settled = losses.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
+    return queues.values().stream()
+        .flatMap(piles -> piles.values().stream())
+        .mapToLong(pile -> pile.from)
+        .reduce(settled, Math::min);
+  }
+
+  boolean holdsRefused() {
+    return queues.keySet().stream().anyMatch(this::wasRefused);
+  }
+
+  /** Whether the notification from {@link #next} has been refused before, in whole or in part. */
+  boolean isRetrying() {
+    return sending == null || wasRefused(sending);
+  }
+
+  /** Whether it has only verdicts that have failed alone, or is the test that follows one. */
+  boolean isRetryingLoneFailures() {
+    return sending == null || sending.failedAlone;
+  }
+
+  /** Keeps back what has been refused like the last notification. All else goes on. */
+  void restUntil(long nanos) {
+    restUntilNanos.put(isRetryingLoneFailures(), nanos);
+  }
+
+  /**
+   * What has failed alone may have brought the receiver down, and would do so whenever it came up.
+   * So while there is anything else to try, it waits for that to pass.
+   */
+  void spareReceiver() {
+    turnsBeforeLoneIsDue = TURNS_AFTER_CRASH;
+  }
+
+  /** Keeps back what is new, unless the receiver accepts something sooner. */
+  void holdNewUntil(long nanos) {
+    newHeldUntilNanos = nanos;
+  }
+
+  private boolean wasRefused(Queue queue) {
+    return queue.refusedRule != null || (queue.equals(LOSSES) && lossesWereRefused);
+  }
+
+  boolean isDue(long nowNanos) {
+    return queues.keySet().stream().anyMatch(queue -> isDue(queue, nowNanos));
+  }
+
+  /**
+   * The notification to send now, if any. Nothing may be added until it has been {@link #accepted}
+   * or {@link #refused}.
+   */
+  @Nullable Notification next(long nowNanos) {
+    if (owesTest) {
+      owesTest = false;
+      sending = null;
+      return new Notification(main.subject, cursor, cursor, List.of(), List.of());
+    }
+    Queue queue =
+        queues.keySet().stream()
+            .filter(one -> isDue(one, nowNanos))
+            .min(Comparator.comparingInt(this::rank))
+            .orElse(null);
+    if (queue == null) {
+      return null;
+    }
+    sending = queue;
+    turnsSinceLone = queue.failedAlone ? 0 : Math.min(turnsSinceLone + 1, TURNS_BEFORE_LONE);
+    turnsBeforeLoneIsDue = Math.max(0, turnsBeforeLoneIsDue - 1);
+    lastSentNanos.put(queue.subject, nowNanos);
+    List<Loss> told = queue.equals(LOSSES) ? List.copyOf(losses) : List.of();
+    long from = told.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
+    List<Group> groups = new ArrayList<>();
+    for (Pile pile : queues.getOrDefault(queue, Map.of()).values()) {
+      from = Math.min(from, pile.from);
+      groups.add(
+          new Group(
+              pile.part().stream().mapToLong(entry -> entry.count).sum(),
+              pile.part().stream().map(entry -> Verdict.fromBytes(entry.verdict)).toList()));
+    }
+    return new Notification(queue.subject, from, cursor, groups, told);
+  }
+
+  private int rank(Queue queue) {
+    if (queue.equals(main)) {
+      return main.equals(sending) ? 3 : 0;
+    }
+    return queue.failedAlone && turnsSinceLone < TURNS_BEFORE_LONE ? 2 : 1;
+  }
+
+  void accepted() {
+    Queue taken = sending;
+    if (LOSSES.equals(taken)) {
+      forgetLosses();
+    } else if (taken != null) {
+      othersPassedLosses = lossesWereBlamed;
+      // A receiver may pass over other subjects, and take them whatever is wrong with it.
+      entriesOf(queue -> taken.subject == main.subject || queue.subject != main.subject)
+          .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
+    }
+    newHeldUntilNanos = null;
+    turnsBeforeLoneIsDue = 0;
+    if (isRetrying()) {
+      restUntilNanos.remove(isRetryingLoneFailures());
+    }
+    endTurn((queue, rule, pile) -> {
+      pile.part().forEach(entry -> forget(entry, pile));
+      pile.part().clear();
+      pile.partSize = Math.min(LISTED_FOR_A_RULE, pile.partSize + pile.partSize / 2 + 1);
+      keep(queue, rule, pile);
+    });
+  }
+
+  /** The receiver may have been down, so what was set aside by rule is tried together again. */
+  void rejoin() {
+    restUntilNanos.remove(false);
+    for (Queue queue : List.copyOf(queues.keySet())) {
+      if (queue.refusedRule != null && !queue.failedAlone) {
+        Queue rejoined = new Queue(queue.subject, REJOINED);
+        requireNonNull(queues.remove(queue)).forEach((rule, pile) -> keep(rejoined, rule, pile));
+      }
+    }
+  }
+
+  /**
+   * @param blamesContent whether the receiver's answer can be about what the notification holds
+   */
+  void refused(String why, boolean blamesContent) {
+    if (sending == null || !blamesContent) {
+      othersPassedLosses = false;
+      entriesOf(_ -> true)
+          .forEach(entry -> {
+            entry.othersPassed = false;
+            entry.refusalsSinceOthersPassed = 0;
+          });
+    }
+    if (LOSSES.equals(sending)) {
+      lossesRefused(blamesContent);
+    }
+    boolean wasOnePile = sending != null && queues.getOrDefault(sending, Map.of()).size() == 1;
+    endTurn((queue, rule, pile) -> {
+      int tried = pile.part().size();
+      pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
+      pile.partSize = Math.max(1, tried / 2);
+      boolean wasAlone = tried == 1 && wasOnePile && queue.refusedRule != null;
+      if (wasAlone && !queue.failedAlone) {
+        Pile alone = new Pile(pile.from);
+        alone.partSize = 1;
+        alone.entries.add(pile.entries.removeFirst());
+        refusedAlone(alone, why, blamesContent);
+        keep(new Queue(queue.subject, rule, true), rule, alone);
+      } else if (wasAlone) {
+        refusedAlone(pile, why, blamesContent);
+      }
+      keep(new Queue(queue.subject, rule, queue.failedAlone), rule, pile);
+    });
+  }
+
+  /** A receiver need not know that topic. {@code status} tells of the losses too. */
+  private void lossesRefused(boolean blamesContent) {
+    if (othersPassedLosses) {
+      forgetLosses();
+    } else {
+      lossesWereRefused = true;
+      lossesWereBlamed |= blamesContent;
+    }
+  }
+
+  private void forgetLosses() {
+    losses.clear();
+    lossesWereRefused = false;
+    lossesWereBlamed = false;
+    othersPassedLosses = false;
+  }
+
+  private Stream<Entry> entriesOf(Predicate<Queue> wanted) {
+    return queues.entrySet().stream()
+        .filter(queue -> wanted.test(queue.getKey()))
+        .flatMap(queue -> queue.getValue().values().stream())
+        .flatMap(pile -> pile.entries.stream());
+  }
+
+  private interface PileAction {
+    void apply(Queue queue, String rule, Pile pile);
+  }
+
+  private void endTurn(PileAction action) {
+    Queue queue = sending;
+    Map<String, Pile> piles = queue == null ? null : queues.remove(queue);
+    if (queue != null && piles != null) {
+      piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
+    }
+    if (!losses.isEmpty()) {
+      queues.putIfAbsent(LOSSES, Map.of());
+    }
+  }
+
+  private void refusedAlone(Pile pile, String why, boolean blamesContent) {
+    Entry entry = pile.entries.removeFirst();
+    if (blamesContent && entry.verdict.length > LARGE_VERDICT_BYTES) {
+      bytes -= entry.verdict.length;
+      entry.verdict = withoutEvidence(Verdict.fromBytes(entry.verdict)).toBytes();
+      bytes += entry.verdict.length;
+    }
+    if (!entry.othersPassed) {
+      pile.entries.addLast(entry);
+    } else if (++entry.refusalsSinceOthersPassed < 2 * REFUSALS_AROUND_TEST) {
+      owesTest = entry.refusalsSinceOthersPassed == REFUSALS_AROUND_TEST;
+      pile.entries.addFirst(entry);
+    } else {
+      giveUp(entry, pile, why);
+    }
+  }
+
+  private void giveUp(Entry entry, Pile pile, String why) {
+    forget(entry, pile);
+    Verdict verdict = Verdict.fromBytes(entry.verdict);
+    String others = "";
+    if (!pile.entries.isEmpty()) {
+      pile.entries.getLast().count += entry.count - 1;
+    } else if (entry.count > 1) {
+      others = " and " + (entry.count - 1) + " more";
+    }
+    String summary =
+        "verdict %s%s of rule %s was refused: %s"
+            .formatted(verdict.id(), others, verdict.rule().name(), why);
+    lose(new Loss("refused", pile.from, cursor, verdict.id().toString(), summary));
+  }
+
+  /** Puts what is left of a pile in a queue, behind what is there. */
+  private void keep(Queue queue, String rule, Pile pile) {
+    if (pile.entries.isEmpty()) {
+      return;
+    }
+    Pile kept = pile(queue, rule, pile.from);
+    kept.partSize = kept.entries.isEmpty() ? pile.partSize : kept.partSize;
+    for (Entry entry : pile.entries) {
+      if (kept.entries.size() < 2 * LISTED_FOR_A_RULE) {
+        kept.entries.add(entry);
+        longestPile = Math.max(longestPile, kept.entries.size());
+      } else {
+        kept.entries.getLast().count += entry.count;
+        forget(entry, pile);
+      }
+    }
+  }
+
+  private Pile pile(Queue queue, String rule, long from) {
+    Pile pile =
+        queues
+            .computeIfAbsent(queue, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(rule, _ -> new Pile(from));
+    pile.from = Math.min(pile.from, from);
+    return pile;
+  }
+
+  private void forget(Entry entry, Pile pile) {
+    listed--;
+    bytes -= entry.verdict.length;
+    waitingViolations.remove(entry.id, entry);
+    if (entry.withdrawal != null) {
+      Queue withdrawals = new Queue(Subject.WITHDRAWALS, null);
+      String rule = entry.withdrawal.rule().name();
+      list(Subject.WITHDRAWALS, entry.withdrawal, pile(withdrawals, rule, pile.from).entries);
+    }
+  }
+
+  private boolean isDue(Queue queue, long nowNanos) {
+    if (queue.failedAlone
+        && turnsBeforeLoneIsDue > 0
+        && queues.keySet().stream().anyMatch(other -> !other.failedAlone)) {
+      return false;
+    }
+    if (wasRefused(queue)) {
+      return nowNanos - restUntilNanos.getOrDefault(queue.failedAlone, nowNanos) >= 0;
+    }
+    if (newHeldUntilNanos != null && nowNanos - newHeldUntilNanos < 0) {
+      return false;
+    }
+    Long sentNanos = lastSentNanos.get(queue.subject);
+    boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;
+    return !isDoubt || sentNanos == null || nowNanos - sentNanos >= BETWEEN_DOUBTS_NS;
+  }
+
+  private static Verdict withoutEvidence(Verdict verdict) {
+    return new Verdict(
+        verdict.id(),
+        verdict.kind(),
+        verdict.rule(),
+        verdict.binding(),
+        verdict.timeNs(),
+        verdict.decidedNs(),
+        verdict.message(),
+        List.of(),
+        verdict.reason(),
+        verdict.gaps(),
+        verdict.suspect(),
+        verdict.withdraws(),
+        verdict.lostEvents());
+  }
+}

@@ -1,0 +1,220 @@
+package io.slicewatch.server.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeliveryBacklogTest {
+  private final List<Notification.Loss> losses = new ArrayList<>();
+  private final DeliveryBacklog backlog = new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
+  private final List<Integer> spelt = new ArrayList<>();
+  private long counted;
+
+  @Test
+  void aReceiverThatRefusesEverythingForLongLosesNothing() {
+    for (int number = 0; number < 150; number++) {
+      add(number, number + 1);
+      offer(20, _ -> false);
+    }
+    assertThat(backlog.settledUpTo()).isZero();
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 150));
+    assertThat(losses).isEmpty();
+    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+  }
+
+  @Test
+  void oneBadReplicaOfTwoLosesNothing() {
+    int[] calls = {0};
+    add(0, 100);
+
+    offer(400, _ -> calls[0]++ % 2 == 1);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 100));
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aLaterVerdictPassesAHundredThatAreRefusedAndEachOfThoseIsReported() {
+    Predicate<List<Integer>> takes = numbers -> numbers.stream().allMatch(number -> number >= 100);
+    add(0, 100);
+    offer(10, takes);
+    add(100, 101);
+
+    offer(2, takes);
+    assertThat(spelt).containsExactly(100);
+
+    offer(1000, takes);
+    assertThat(losses).hasSize(100);
+    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+  }
+
+  @Test
+  void aStormIsCountedOnceThoughItGoesInPartsAndOneVerdictIsRefused() {
+    add(0, 20_000);
+
+    offer(200, numbers -> numbers.size() <= 7 && !numbers.contains(50));
+
+    assertThat(counted).isEqualTo(19_999);
+    assertThat(spelt).hasSize(99).doesNotHaveDuplicates();
+    assertThat(losses).hasSize(1);
+  }
+
+  @Test
+  void aBusyReceiverLosesNothingThoughItTakesOneNowAndThen() {
+    for (int number = 0; number < 20; number++) {
+      add(number, number + 1);
+      offer(number % 2, _ -> true);
+      for (int call = 0; call < 20 && backlog.next(0) != null; call++) {
+        backlog.refused("answered 429", false);
+      }
+    }
+
+    offer(100, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 20));
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aReceiverThatTakesOnlyEmptyTestsAndOtherSubjectsLosesNothing() {
+    add(0, 3);
+    offer(50, List::isEmpty);
+    backlog.add(Subject.SUSPECTS, "rule", () -> CourierTest.violation(9));
+    offer(200, numbers -> numbers.isEmpty() || numbers.contains(9));
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrder(0, 1, 2, 9);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void twoOutagesWithOneSuccessBetweenThemLoseNothing() {
+    add(0, 10);
+    offer(50, _ -> false);
+    offer(1, _ -> true);
+    offer(200, _ -> false);
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 10));
+  }
+
+  @Test
+  void aNoticeOfLossesWaitsForAReceiverThatIsDown() {
+    backlog.lose(new Notification.Loss("expired", 0, 5, null, "gone"));
+    for (int call = 0; call < 20; call++) {
+      assertThat(backlog.next(0)).extracting(Notification::subject).isEqualTo(Subject.UNDELIVERED);
+      backlog.refused("answered 503", false);
+    }
+
+    offer(1, _ -> true);
+
+    assertThat(backlog.next(0)).isNull();
+  }
+
+  @Test
+  void whatIsSetAsideRestsWhileNewVerdictsGoOn() {
+    add(0, 1);
+    offer(1, _ -> false);
+    backlog.restUntil(1);
+    add(1, 2);
+
+    offer(5, _ -> true);
+
+    assertThat(spelt).containsExactly(1);
+    assertThat(backlog.isDue(1)).isTrue();
+  }
+
+  @Test
+  void aWithdrawalNeverOvertakesItsViolation() {
+    add(0, 1);
+    offer(1, _ -> true);
+    add(1, 2);
+    offer(1, _ -> false);
+    backlog.restUntil(1);
+    backlog.addWithdrawal(Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
+    assertThat(backlog.next(0)).isNull();
+
+    assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
+    backlog.accepted();
+    assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.WITHDRAWALS);
+  }
+
+  @Test
+  void verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem() {
+    for (int from = 0; from < 90; from += 3) {
+      add(from, from + 3);
+      for (int call = 0; call < 12; call++) {
+        Notification next = Objects.requireNonNull(backlog.next(0));
+        List<Integer> numbers =
+            next.groups().getFirst().verdicts().stream().map(one -> (int) one.id().low()).toList();
+        if (numbers.stream().noneMatch(number -> number % 3 == 0)) {
+          backlog.accepted();
+          spelt.addAll(numbers);
+        } else {
+          backlog.refused("answered 403", false);
+        }
+      }
+    }
+
+    assertThat(spelt).hasSize(60);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void stormsThatFillTheRoomGiveSomeUpForAnotherRuleAndAreStillCounted() {
+    for (int number : range(100, 5_100)) {
+      backlog.add(Subject.VIOLATIONS, "storm" + number % 10, () -> CourierTest.violation(number));
+    }
+    add(0, 5);
+
+    offer(1, _ -> true);
+
+    assertThat(spelt).hasSize(1000).containsAll(range(0, 5));
+    assertThat(counted).isEqualTo(5_005);
+  }
+
+  private void add(int from, int to) {
+    range(from, to)
+        .forEach(
+            number -> backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number)));
+    backlog.reach(backlog.cursor() + 1);
+  }
+
+  private void offer(int calls, Predicate<List<Integer>> takes) {
+    for (int call = 0; call < calls; call++) {
+      Notification next = backlog.next(0);
+      if (next == null) {
+        return;
+      }
+      List<Integer> numbers =
+          next.groups().stream()
+              .flatMap(group -> group.verdicts().stream())
+              .map(Verdict::id)
+              .map(id -> (int) id.low())
+              .toList();
+      if (takes.test(numbers)) {
+        backlog.accepted();
+        spelt.addAll(numbers);
+        counted += next.groups().stream().mapToLong(Notification.Group::count).sum();
+      } else {
+        backlog.refused("answered 400", true);
+      }
+    }
+  }
+
+  private static List<Integer> range(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+}
