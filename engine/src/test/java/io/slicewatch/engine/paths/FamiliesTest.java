@@ -185,7 +185,7 @@ class FamiliesTest {
     sums.start(rows);
     for (String name : List.of("open", "shut")) {
       int tally = addends.start(1);
-      for (long amount : List.of(5L, 20L, 10L)) {
+      for (long amount : name.equals("open") ? List.of(5L, 20L, 10L) : List.of(3L, 1L, 8L)) {
         byte[] fields = fields(name, amount);
         matches.reserve(1, 0);
         matches.fieldsAt[matches.size] = matches.addBytes(fields, 0, fields.length);
@@ -199,7 +199,8 @@ class FamiliesTest {
 
     assertThat(after != null).isEqualTo(isSure);
     assertThat(marks).containsExactly(0);
-    assertThat(after == null ? 100 : after.words[2 * after.shape.stamps][0]).isEqualTo(100);
+    RowColumns result = after == null ? rows : after;
+    assertThat(result.words[2 * result.shape.stamps][0]).isEqualTo(isSure ? 100 + 35 - 12 : 100);
   }
 
   @Test

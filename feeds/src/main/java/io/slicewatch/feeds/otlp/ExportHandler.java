@@ -50,14 +50,16 @@ final class ExportHandler implements HttpHandler {
 
   private final @Nullable String token;
   private final LongSupplier clock;
+  private final OpenExports open;
   private final Consumer<List<OtlpRecord>> relay;
   private final Semaphore freeBytes = new Semaphore(2 * MAX_BODY_BYTES);
   private final Map<Integer, RareWarning> warningsByStatus = new ConcurrentHashMap<>();
 
   /** Takes a {@code relay} that returns once the cluster has accepted the records. */
-  ExportHandler(@Nullable String token, LongSupplier clock, Consumer<List<OtlpRecord>> relay) {
+  ExportHandler(@Nullable String token, LongSupplier clock, OpenExports open, Consumer<List<OtlpRecord>> relay) {
     this.token = token;
     this.clock = clock;
+    this.open = open;
     this.relay = relay;
   }
 
@@ -70,6 +72,7 @@ final class ExportHandler implements HttpHandler {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {
       check(exchange, type);
+      open.add(exchange);
       relay(read(exchange, body, isJson));
       answer(exchange, 200, isJson ? "{}".getBytes(UTF_8) : new byte[0]);
     } catch (Refusal refusal) {
@@ -79,6 +82,7 @@ final class ExportHandler implements HttpHandler {
           .warn("refused a request from " + exchange.getRemoteAddress() + ": " + why);
       answer(exchange, refusal.status, statusOf(why, isJson));
     } finally {
+      open.remove(exchange);
       freeBytes.release(body.size());
       exchange.close();
     }

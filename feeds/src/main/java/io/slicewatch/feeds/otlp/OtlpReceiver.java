@@ -23,13 +23,15 @@ public final class OtlpReceiver {
   private static final int BACKLOG = 1024;
 
   private final boolean isNumbered;
+  private final OpenExports open;
   private final ReceiverLog own;
   private final NumberedSenders senders;
   private final List<Relay> callers;
 
   private OtlpReceiver(OtlpSettings settings, Nodes nodes, LongSupplier clock) {
     isNumbered = settings.isNumbered();
-    own = new ReceiverLog(settings, new Relay(nodes.forLog(0)), clock);
+    open = new OpenExports(clock);
+    own = new ReceiverLog(settings, new Relay(nodes.forLog(0)), clock, open);
     senders = new NumberedSenders(settings, clock);
     callers = IntStream.range(0, CALLERS).mapToObj(i -> new Relay(nodes.forLog(i))).toList();
   }
@@ -49,7 +51,7 @@ public final class OtlpReceiver {
       ClusterTimes times = ClusterTimes.start(nodes, null);
       LongSupplier clock = () -> times.readings().earliestAt(System.nanoTime());
       OtlpReceiver receiver = new OtlpReceiver(settings, nodes, clock);
-      server.createContext("/", new ExportHandler(settings.token(), clock, receiver::take));
+      server.createContext("/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
       server.setExecutor(Thread::startVirtualThread);
       for (boolean isFirst = true; receiver.own.step(); isFirst = false) {
         if (isFirst) {

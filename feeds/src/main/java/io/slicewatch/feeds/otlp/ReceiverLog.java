@@ -38,6 +38,7 @@ final class ReceiverLog {
   private final RelayedLog log;
   private final Relay relay;
   private final LongSupplier clock;
+  private final OpenExports open;
   private final SeenRecords seen;
   private final BlockingQueue<Export> waiting = new LinkedBlockingQueue<>();
   private long position;
@@ -47,11 +48,12 @@ final class ReceiverLog {
   private List<RelayBatch.Loss> losses = List.of();
 
   /** Waits for the cluster to say where the last receiver of this name stopped. */
-  ReceiverLog(OtlpSettings settings, Relay relay, LongSupplier clock) {
+  ReceiverLog(OtlpSettings settings, Relay relay, LongSupplier clock, OpenExports open) {
     this.settings = settings;
     this.log = settings.receiverLog();
     this.relay = relay;
     this.clock = clock;
+    this.open = open;
     RelayBatch.Receipt kept = relay.ask(log);
     position = Math.max(0, kept.position());
     seen = new SeenRecords(REMEMBERED_RECORDS, Objects.requireNonNullElse(kept.bookmark(), 0L));
@@ -79,7 +81,7 @@ final class ReceiverLog {
     if (first != null) {
       exports.add(first);
     }
-    long promiseNs = clock.getAsLong() - log.delayNs();
+    long promiseNs = open.settledUntilNs() - log.delayNs();
     waiting.drainTo(exports);
     Deque<OtlpRecord> unsent = new ArrayDeque<>();
     long aheadNs = clock.getAsLong() + Protocol.MAX_AHEAD_NS;
