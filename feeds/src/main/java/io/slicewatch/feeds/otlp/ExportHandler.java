@@ -56,7 +56,11 @@ final class ExportHandler implements HttpHandler {
   private final Map<Integer, RareWarning> warningsByStatus = new ConcurrentHashMap<>();
 
   /** Takes a {@code relay} that returns once the cluster has accepted the records. */
-  ExportHandler(@Nullable String token, LongSupplier clock, OpenExports open, Consumer<List<OtlpRecord>> relay) {
+  ExportHandler(
+      @Nullable String token,
+      LongSupplier clock,
+      OpenExports open,
+      Consumer<List<OtlpRecord>> relay) {
     this.token = token;
     this.clock = clock;
     this.open = open;

@@ -51,7 +51,8 @@ public final class OtlpReceiver {
       ClusterTimes times = ClusterTimes.start(nodes, null);
       LongSupplier clock = () -> times.readings().earliestAt(System.nanoTime());
       OtlpReceiver receiver = new OtlpReceiver(settings, nodes, clock);
-      server.createContext("/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
+      server.createContext(
+          "/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
       server.setExecutor(Thread::startVirtualThread);
       for (boolean isFirst = true; receiver.own.step(); isFirst = false) {
         if (isFirst) {

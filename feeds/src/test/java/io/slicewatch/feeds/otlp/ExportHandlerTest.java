@@ -37,7 +37,11 @@ class ExportHandlerTest {
   ExportHandlerTest() throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
-        HttpServer.create(address, 0, "/", new ExportHandler("secret", () -> 9, new OpenExports(() -> 9), relayed::addAll));
+        HttpServer.create(
+            address,
+            0,
+            "/",
+            new ExportHandler("secret", () -> 9, new OpenExports(() -> 9), relayed::addAll));
     server.start();
   }
 

@@ -42,10 +42,15 @@ class ReceiverLogTest implements Nodes {
     ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
     CountDownLatch held = new CountDownLatch(1);
     CompletableFuture<Boolean> relayed = new CompletableFuture<>();
-    ExportHandler handler = new ExportHandler(null, nowNs::get, open, _ -> {
-      held.countDown();
-      relayed.join();
-    });
+    ExportHandler handler =
+        new ExportHandler(
+            null,
+            nowNs::get,
+            open,
+            _ -> {
+              held.countDown();
+              relayed.join();
+            });
     HttpServer server = HttpServer.create(address, 0, "/", handler);
     server.start();
     try (HttpClient http = HttpClient.newHttpClient()) {
