@@ -5,7 +5,8 @@ import static io.slicewatch.bench.Workload.SECOND_NS;
 import java.util.random.RandomGenerator;
 
 /** Writes the profiles that are made of very many like events into a player's script. */
-record CrowdProfiles(Workload workload, PlayerScript script, Payments payments, Expectations expectations) {
+record CrowdProfiles(
+    Workload workload, PlayerScript script, Payments payments, Expectations expectations) {
   private static final int FANOUT_HOLDS = 500_000;
   private static final int LEASES_PER_PLANTED = 10_000;
 

@@ -27,7 +27,8 @@ final class VerdictSubscriber implements AutoCloseable {
   private volatile long cursor;
   private volatile boolean closed;
 
-  VerdictSubscriber(Target target, Expectations expectations, Set<String> rules, int part, int parts) {
+  VerdictSubscriber(
+      Target target, Expectations expectations, Set<String> rules, int part, int parts) {
     this.rules = rules;
     this.target = target;
     this.expectations = expectations;

@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.bench.Part;
+import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
-import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.util.NetUtil;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.emitter.Credentials;
-import io.slicewatch.emitter.host.CredentialsFile;
 import io.slicewatch.emitter.host.ClusterEndpoint;
+import io.slicewatch.emitter.host.CredentialsFile;
 import io.slicewatch.emitter.host.NodesUser;
 import io.slicewatch.server.EmptyNode;
 import io.slicewatch.server.api.CompactPage;
@@ -212,7 +212,8 @@ final class ClusterClient {
   boolean isReadyOrDrained(String endpoint) {
     return saysOfItself(
         endpoint,
-        answer -> answer.status() == 200 || errorIn(answer).endsWith(OperatorReply.NodeView.DRAINED));
+        answer ->
+            answer.status() == 200 || errorIn(answer).endsWith(OperatorReply.NodeView.DRAINED));
   }
 
   /** What a node says of itself to one that is about to found or join a cluster. */
@@ -406,7 +407,8 @@ final class ClusterClient {
   private Answer once(
       String endpoint, String method, String path, byte @Nullable [] body, int timeoutMs)
       throws IOException {
-    InetSocketAddress address = ClusterEndpoint.resolve(ClusterEndpoint.parse(endpoint), addressChoice);
+    InetSocketAddress address =
+        ClusterEndpoint.resolve(ClusterEndpoint.parse(endpoint), addressChoice);
     if (address.isUnresolved()) {
       throw new UnknownHostException(endpoint);
     }

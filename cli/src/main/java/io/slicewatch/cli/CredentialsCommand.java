@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.AccessToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.engine.paths.Families;
-import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.engine.rows.Footprint;
 import io.slicewatch.rules.Diagram;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
-import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.RuleWarnings;
+import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;

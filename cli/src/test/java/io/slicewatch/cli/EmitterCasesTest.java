@@ -172,7 +172,8 @@ class EmitterCasesTest {
   void theShopExampleRaisesItsAlert() throws Exception {
     String classPath = compileShop();
     String warehouse = portOf(start(newHost(), classPath, "com.example.shop.Warehouse", "0"));
-    String orders = portOf(start(newHost(), classPath, "com.example.shop.OrderService", "0", warehouse));
+    String orders =
+        portOf(start(newHost(), classPath, "com.example.shop.OrderService", "0", warehouse));
     // The race is won unless this thread stalls for as long as packing takes.
     int order = 0;
     do {

@@ -41,7 +41,10 @@ final class StrayEvents {
   private boolean hasNewLateOnes;
 
   StrayEvents(
-      Platform platform, SourceSession session, boolean ownTimes, Function<EventType, Emitter> opener) {
+      Platform platform,
+      SourceSession session,
+      boolean ownTimes,
+      Function<EventType, Emitter> opener) {
     this.platform = platform;
     this.session = session;
     this.ownTimes = ownTimes;

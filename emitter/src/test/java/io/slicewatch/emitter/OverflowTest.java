@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
-import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,14 +3,14 @@ package io.slicewatch.faultcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.faultcheck.check.HistoryChecker;
-import io.slicewatch.faultcheck.check.PromiseResults;
 import io.slicewatch.faultcheck.check.Promise;
+import io.slicewatch.faultcheck.check.PromiseResults;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.load.HistoryRecorder;
 import io.slicewatch.faultcheck.load.RecordedWorkload;
-import io.slicewatch.faultcheck.local.FaultKind;
 import io.slicewatch.faultcheck.local.ClusterUnderTest;
 import io.slicewatch.faultcheck.local.FaultInjector;
+import io.slicewatch.faultcheck.local.FaultKind;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

@@ -133,7 +133,8 @@ public final class SieveComparison {
         IntStream.range(31, variant == Variant.FIFTY_RULES ? 76 : 0)
             .mapToObj(TrafficMix.WITHIN_TOLERANCE::formatted)
             .collect(Collectors.joining());
-    String rules = TrafficMix.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
+    String rules =
+        TrafficMix.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
     if (variant == Variant.HOLD_ONLY) {
       rules = TrafficMix.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
     }

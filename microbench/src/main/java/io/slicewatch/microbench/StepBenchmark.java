@@ -23,9 +23,9 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The engine's time for one event, through every rule that it matches and with its share of timers,
- * once state is full: about 10 million instances, or 30 million for {@link TrafficMix#WHOLE}. At the
- * end it prints the first engine's memory, and the size and time of a snapshot and a restore. The
- * collector and the compiler are set as in a node.
+ * once state is full: about 10 million instances, or 30 million for {@link TrafficMix#WHOLE}. At
+ * the end it prints the first engine's memory, and the size and time of a snapshot and a restore.
+ * The collector and the compiler are set as in a node.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * watches the key and the old one cannot get it back.
  *
  * <p>If the new text has missed events of the key that may still matter, the instance {@linkplain
- * LingeringStates lingers} instead, also past its own end, until a step after which they cannot. Its
- * failures are then suspects, since the new text may or may not be broken too.
+ * LingeringStates lingers} instead, also past its own end, until a step after which they cannot.
+ * Its failures are then suspects, since the new text may or may not be broken too.
  */
 public final class HandoverSteps {
   /** Stands for a timer where an event's name is asked for. */

@@ -154,7 +154,8 @@ public final class LingeringStates {
   }
 
   private static boolean owesNothingToItsInstance(Rule text, Transition line) {
-    return HandoverSteps.fieldConditions(line.guard()).equals(HandoverSteps.conditions(line.guard()))
+    return HandoverSteps.fieldConditions(line.guard())
+            .equals(HandoverSteps.conditions(line.guard()))
         && (!HandoverSteps.keepsCopy(line)
             || (line.target() >= 0 && HandoverSteps.setsAllAfresh(text, line)));
   }
@@ -178,7 +179,8 @@ public final class LingeringStates {
   /** The triggers at which a key's rest starts again. */
   private static List<Trigger> heard(Rule old) {
     return old.triggers().stream()
-        .filter(trigger -> old.mask(trigger) == old.levels()[0] && HandoverSteps.changes(old, trigger))
+        .filter(
+            trigger -> old.mask(trigger) == old.levels()[0] && HandoverSteps.changes(old, trigger))
         .toList();
   }
 }

@@ -24,8 +24,8 @@ public final class RepeatingTimers {
   private RepeatingTimers() {}
 
   /**
-   * Whether an edit slows or removes such a timer, and the old one would {@linkplain LingeringStates
-   * linger} and go on giving suspects at its old pace.
+   * Whether an edit slows or removes such a timer, and the old one would {@linkplain
+   * LingeringStates linger} and go on giving suspects at its old pace.
    */
   public static boolean outlastEdit(Rule old, Rule next) {
     long newPeriodNs = shortestPeriodNs(next, (_, _) -> true);

@@ -83,12 +83,14 @@ final class BackupRoutes {
     Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
     files.forEach((name, text) -> Call.required(text, name));
     if (!files.isEmpty()) {
-      cluster.control(new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class);
+      cluster.control(
+          new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class);
     }
     String name = UUID.nameUUIDFromBytes(backup.toString().getBytes(UTF_8)).toString();
     cluster.control(new OperatorRequest.Succeed(name, settings, files), OperatorReply.Done.class);
     if (!files.isEmpty()) {
-      cluster.control(new OperatorRequest.ApplyRules(files, false, false), OperatorReply.Applied.class);
+      cluster.control(
+          new OperatorRequest.ApplyRules(files, false, false), OperatorReply.Applied.class);
     }
     String restored = "Restored the settings and " + files.size() + " rule files.";
     return Answer.json(Map.of("message", restored + " All time until now is a gap."));

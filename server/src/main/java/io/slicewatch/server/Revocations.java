@@ -50,7 +50,8 @@ final class Revocations {
     if (route.isOrder()) {
       Address agent = Address.agent(cluster.node());
       Message reply =
-          ClusterAccess.await(cluster.ask(agent, new OperatorRequest.CatchUp(), CONTROLLER_PATIENCE));
+          ClusterAccess.await(
+              cluster.ask(agent, new OperatorRequest.CatchUp(), CONTROLLER_PATIENCE));
       if (!(reply instanceof OperatorReply.Done) && !RECOVERY_PATHS.contains(route.path())) {
         throw HttpFailure.unavailable(
             "the controller does not answer, so this node cannot check the token");

@@ -3,8 +3,8 @@ package io.slicewatch.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;

@@ -85,7 +85,9 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new SeedReplay(new Recipe(seed, allowed, nodes, excused), shown).run().passed() ? 0 : 1;
+      return new SeedReplay(new Recipe(seed, allowed, nodes, excused), shown).run().passed()
+          ? 0
+          : 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);

@@ -554,7 +554,9 @@ class ClockHolesTest {
 
   private void applyRule(String text) {
     run(3000);
-    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("more", text), true, false));
+    var _ =
+        new Operator(cluster)
+            .await(new OperatorRequest.ApplyRules(Map.of("more", text), true, false));
   }
 
   private Host leader() {

@@ -179,7 +179,8 @@ class ClockJumpsTest {
     long dueNs = orderAndLeave();
     for (long choice = 0; cluster.map().log(0).primary().node() == node(0).id(); choice++) {
       var _ =
-          new Operator(cluster).await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, choice));
+          new Operator(cluster)
+              .await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, choice));
       run(1000);
     }
     world

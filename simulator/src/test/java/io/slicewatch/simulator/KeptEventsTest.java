@@ -120,7 +120,8 @@ class KeptEventsTest extends ClusterScenario {
     assertThat(backtest(0).getFirst().fromNs())
         .isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
 
-    assertThat(operator.await(new OperatorRequest.SetValue(EventRetention.AGE_KEY, null))).isPresent();
+    assertThat(operator.await(new OperatorRequest.SetValue(EventRetention.AGE_KEY, null)))
+        .isPresent();
     run(5000);
     assertThat(keptPaths()).isEmpty();
   }

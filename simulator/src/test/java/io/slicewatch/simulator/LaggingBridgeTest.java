@@ -156,7 +156,8 @@ class LaggingBridgeTest extends ClusterScenario {
     run(5000);
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
     assertThat(
-            new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", more), true, false)))
+            new Operator(cluster)
+                .await(new OperatorRequest.ApplyRules(Map.of("all", more), true, false)))
         .get()
         .isInstanceOf(OperatorReply.Applied.class);
     run(3000);

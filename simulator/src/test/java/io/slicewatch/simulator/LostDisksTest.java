@@ -63,7 +63,8 @@ class LostDisksTest extends ClusterScenario {
     gone.forEach(node -> cluster.giveUp(world.host(node)));
     run(1_000 * afterSeconds);
 
-    assertThat(operator.await(new OperatorRequest.GiveUpDisks(gone))).containsInstanceOf(OperatorReply.Done.class);
+    assertThat(operator.await(new OperatorRequest.GiveUpDisks(gone)))
+        .containsInstanceOf(OperatorReply.Done.class);
     run(20_000);
     emit("shut", "early");
     emit("hold", "never-captured");
@@ -91,7 +92,8 @@ class LostDisksTest extends ClusterScenario {
   }
 
   private List<ControllerStatus.Wait> waits() {
-    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow()).waits();
+    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow())
+        .waits();
   }
 
   private List<Integer> holdersOf(String what) {

@@ -133,7 +133,8 @@ class OverrideAfterFailoverTest {
 
   private void moveALog() {
     operator.await(
-        new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
+        new OperatorRequest.Shuffle(
+            OperatorRequest.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
     world.runFor(Duration.ofSeconds(1));
   }
 
@@ -150,7 +151,9 @@ class OverrideAfterFailoverTest {
     cluster.hosts().forEach(cluster::boot);
     List<OperatorRequest> advice =
         List.of(
-            new OperatorRequest.OverrideVoters(List.of(0, 2)), new OperatorRequest.Vouch(1), new OperatorRequest.Vouch(3));
+            new OperatorRequest.OverrideVoters(List.of(0, 2)),
+            new OperatorRequest.Vouch(1),
+            new OperatorRequest.Vouch(3));
     for (OperatorRequest request : advice) {
       world.runFor(Duration.ofSeconds(5));
       operator.await(request);

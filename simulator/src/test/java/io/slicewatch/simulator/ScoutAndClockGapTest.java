@@ -164,7 +164,9 @@ class ScoutAndClockGapTest extends ClusterScenario {
   }
 
   private void apply(String rules) {
-    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", rules), false, true));
+    var _ =
+        new Operator(cluster)
+            .await(new OperatorRequest.ApplyRules(Map.of("all", rules), false, true));
   }
 
   private Host idleNode() {

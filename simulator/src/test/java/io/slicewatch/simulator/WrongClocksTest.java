@@ -128,7 +128,8 @@ class WrongClocksTest {
         .extracting(verdict -> verdict.rule().name(), Verdict::isViolation, Verdict::suspect)
         .containsExactly(tuple("renewed", false, true), tuple("settled", true, false));
     ControllerStatus status =
-        (ControllerStatus) new Operator(cluster).await(new OperatorRequest.GetStatus()).orElseThrow();
+        (ControllerStatus)
+            new Operator(cluster).await(new OperatorRequest.GetStatus()).orElseThrow();
     assertThat(status.waits()).singleElement().asString().contains("599 s ahead of");
   }
 
@@ -138,7 +139,9 @@ class WrongClocksTest {
     Application leases = connect("lease");
     setWallClocks(0);
     String edited = RULES.replace("at due fail", "after 1s fail");
-    var _ = new Operator(cluster).await(new OperatorRequest.ApplyRules(Map.of("all", edited), true, false));
+    var _ =
+        new Operator(cluster)
+            .await(new OperatorRequest.ApplyRules(Map.of("all", edited), true, false));
     run(5);
     leases.emit("lease", Map.of("id", "a", "ends_ms", 1L));
     run(10);

@@ -175,7 +175,8 @@ final class EventDecoder {
       return line.find(id);
     }
     int member = line.kind(0) == Kind.CELL ? Members.ABSENT : line.find(id);
-    if (!line.hasValue(member) || (line.kind(member) == Kind.OBJECT && meaning != MemberMeaning.LOST)) {
+    if (!line.hasValue(member)
+        || (line.kind(member) == Kind.OBJECT && meaning != MemberMeaning.LOST)) {
       return Members.ABSENT;
     } else if (line.find(declared.specVersion) != Members.ABSENT) {
       ignored.inCloudEvents.add(meaning);

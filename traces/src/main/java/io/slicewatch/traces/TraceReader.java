@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * its events are handed on. Only the {@link Turns turn} is in file order. It is where a line gets
  * its effective time, which depends on its source's line before, and it costs a few nanoseconds a
  * line. Errors wait for their turn too, so the one that is reported is always the first in the
- * file. A file that is {@linkplain NewestFirstLines newest first} is handed on as if it were reversed.
+ * file. A file that is {@linkplain NewestFirstLines newest first} is handed on as if it were
+ * reversed.
  */
 public final class TraceReader {
   /** Small enough for a piece and what is made from it to stay in a core's own cache. */

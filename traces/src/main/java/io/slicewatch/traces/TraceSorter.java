@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Shares a whole trace out among ranges of positions, and then plays each range's part in the
  * trace's order.
  *
- * <p>It is the cluster's own router and inbox, with a {@link BatchPile} between them, since the last
- * line of a file may be its earliest. Once all is read, the start of the earliest batch left in a
- * pile is a frontier. So a trace that is nearly in order streams through the inbox, and only one
- * that is not makes it write sorted runs to disk and merge them.
+ * <p>It is the cluster's own router and inbox, with a {@link BatchPile} between them, since the
+ * last line of a file may be its earliest. Once all is read, the start of the earliest batch left
+ * in a pile is a frontier. So a trace that is nearly in order streams through the inbox, and only
+ * one that is not makes it write sorted runs to disk and merge them.
  */
 public final class TraceSorter implements AutoCloseable {
   private static final long LEAST_COLLECT_AT_BYTES = 512 << 20;

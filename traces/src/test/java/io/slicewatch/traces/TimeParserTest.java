@@ -58,7 +58,8 @@ class TimeParserTest {
 
   @Test
   void secondsMayBeLeftOut() {
-    TimeParser inTokyo = new TimeParser(new TraceOptions("e", "t", null, null, ZoneId.of("Asia/Tokyo")));
+    TimeParser inTokyo =
+        new TimeParser(new TraceOptions("e", "t", null, null, ZoneId.of("Asia/Tokyo")));
 
     assertThat(
             Stream.of(
@@ -75,7 +76,8 @@ class TimeParserTest {
   @Test
   void optionsSettleWhatTheTextCannot() {
     TimeParser told =
-        new TimeParser(new TraceOptions("e", "t", "s", TimeParser.Unit.MS, ZoneId.of("Europe/Berlin")));
+        new TimeParser(
+            new TraceOptions("e", "t", "s", TimeParser.Unit.MS, ZoneId.of("Europe/Berlin")));
     assertThat(told.parse("-1.5")).isEqualTo(-1_500_000);
     assertThat(told.parse("2027-07-01 12:00:00")).isEqualTo(times.parse("2027-07-01T10:00:00Z"));
     assertThatThrownBy(() -> told.parse("2027-10-31 02:30:00")).hasMessageContaining("twice");

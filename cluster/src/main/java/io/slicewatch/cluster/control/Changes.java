@@ -50,7 +50,8 @@ final class Changes {
    *
    * @param drained versions to {@link #retire}, for which a run of edits may leave no other turn
    */
-  static ClusterMap changeRules(ClusterMap map, OperatorRequest.ChangeRules request, Set<Integer> drained) {
+  static ClusterMap changeRules(
+      ClusterMap map, OperatorRequest.ChangeRules request, Set<Integer> drained) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     suspended.keySet().removeAll(request.edited());

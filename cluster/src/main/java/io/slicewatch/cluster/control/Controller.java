@@ -62,7 +62,8 @@ public final class Controller implements Actor, Consensus.Listener {
       case OperatorRequest.GetStatus _ ->
           consensus.diagnose(missingQuorum -> context.send(from, status(missingQuorum)));
       case OperatorRequest.OverrideVoters(List<Integer> gone) ->
-          consensus.override(gone, missingQuorum -> context.send(from, overridden(missingQuorum, gone)));
+          consensus.override(
+              gone, missingQuorum -> context.send(from, overridden(missingQuorum, gone)));
       case OperatorRequest.Vouch word -> {
         consensus.vouch(word.restored());
         Stream.of(from, Address.agent(context.self().node()))
@@ -130,10 +131,12 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   private ControllerStatus status(MissingQuorum missingQuorum) {
-    return ControllerStatus.leaderless(consensus.term(), List.of(ControllerWaits.of(missingQuorum)));
+    return ControllerStatus.leaderless(
+        consensus.term(), List.of(ControllerWaits.of(missingQuorum)));
   }
 
-  private static OperatorReply overridden(@Nullable MissingQuorum missingQuorum, List<Integer> gone) {
+  private static OperatorReply overridden(
+      @Nullable MissingQuorum missingQuorum, List<Integer> gone) {
     if (missingQuorum == null) {
       return new OperatorReply.Refused("this node is still learning who the voters are", true);
     }

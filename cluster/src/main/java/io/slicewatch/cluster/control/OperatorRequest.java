@@ -22,19 +22,24 @@ public sealed interface OperatorRequest extends Message {
   record GetView() implements OperatorRequest {}
 
   /**
-   * Answered at once with {@link OperatorReply.NodeView}. The sender, a long-lived actor on the same node,
-   * then gets a {@code MapUpdate} for the current map and for every newer one.
+   * Answered at once with {@link OperatorReply.NodeView}. The sender, a long-lived actor on the
+   * same node, then gets a {@code MapUpdate} for the current map and for every newer one.
    */
   record Follow() implements OperatorRequest {}
 
   /** Answered with {@link ControllerStatus} within a second, also when there is no leader. */
   record GetStatus() implements OperatorRequest {}
 
-  /** Answered with {@link OperatorReply.Done} once the node runs on all that the leader has decided. */
+  /**
+   * Answered with {@link OperatorReply.Done} once the node runs on all that the leader has decided.
+   */
   record CatchUp() implements OperatorRequest {}
 
-  /** Adds a member, or finds the one with this endpoint. Answered with {@link OperatorReply.Joined}. */
-  record Join(String endpoint, String machine, int cores, long memoryBytes) implements OperatorRequest {}
+  /**
+   * Adds a member, or finds the one with this endpoint. Answered with {@link OperatorReply.Joined}.
+   */
+  record Join(String endpoint, String machine, int cores, long memoryBytes)
+      implements OperatorRequest {}
 
   /**
    * Adds rule files, or replaces those with the same base names. Answered with {@link
@@ -91,10 +96,11 @@ public sealed interface OperatorRequest extends Message {
       implements OperatorRequest {}
 
   /**
-   * Stops some rules, or with {@code resume} starts them again. Answered with {@link OperatorReply.Done}
-   * once that is in force.
+   * Stops some rules, or with {@code resume} starts them again. Answered with {@link
+   * OperatorReply.Done} once that is in force.
    */
-  record SuspendRules(List<String> rules, boolean resume, Author author) implements OperatorRequest {
+  record SuspendRules(List<String> rules, boolean resume, Author author)
+      implements OperatorRequest {
     public SuspendRules(List<String> rules, boolean resume) {
       this(rules, resume, Author.OPERATOR);
     }
@@ -111,8 +117,8 @@ public sealed interface OperatorRequest extends Message {
   }
 
   /**
-   * Says that the agent's own process is about to end. Answered with {@link OperatorReply.Done} once other
-   * nodes have taken over its logs, however long that takes.
+   * Says that the agent's own process is about to end. Answered with {@link OperatorReply.Done}
+   * once other nodes have taken over its logs, however long that takes.
    */
   record HandOver() implements OperatorRequest {}
 

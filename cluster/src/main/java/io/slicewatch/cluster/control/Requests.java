@@ -37,7 +37,8 @@ final class Requests {
   private static final int REMEMBERED = 1_024;
   private static final int MOST_MEMBERS = 10_000;
   private static final int MOST_VALUE_CHARS = 4 << 20;
-  private static final long PATIENCE_NS = Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS).toNanos();
+  private static final long PATIENCE_NS =
+      Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS).toNanos();
 
   private record Waiting(Address from, long id, OperatorRequest request, long sinceNs) {}
 
@@ -115,12 +116,14 @@ final class Requests {
     return switch (request) {
       case OperatorRequest.Join join -> join(map, join);
       case OperatorRequest.ChangeRules rules -> changeRules(map, rules);
-      case OperatorRequest.SuspendRules rules -> Changes.isPending(map) ? null : suspend(map, rules);
+      case OperatorRequest.SuspendRules rules ->
+          Changes.isPending(map) ? null : suspend(map, rules);
       case OperatorRequest.FinalizeUpgrade _ ->
           Changes.isPending(map) || !liveness.hasListened() ? null : finalizeUpgrade(map);
       case OperatorRequest.Drain drain -> drain(map, drain);
       case OperatorRequest.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
-      case OperatorRequest.GiveUpDisks lost -> liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
+      case OperatorRequest.GiveUpDisks lost ->
+          liveness.hasListened() ? giveUp(map, lost.nodes()) : null;
       case OperatorRequest.Succeed restore -> succeed(map, restore);
       case OperatorRequest.SetValue set -> setValue(map, set);
       case OperatorRequest.CatchUp _ -> new OperatorReply.Done("the node is up to date");
@@ -220,7 +223,9 @@ final class Requests {
     }
     if (!drain.cancel() && Upkeep.staying(map).stream().filter(Member::up).count() < 2) {
       return refuse(
-          "draining " + ControllerWaits.nodes(members) + " would leave fewer than two running nodes");
+          "draining "
+              + ControllerWaits.nodes(members)
+              + " would leave fewer than two running nodes");
     }
     draft.set(map);
     return new OperatorReply.Done(

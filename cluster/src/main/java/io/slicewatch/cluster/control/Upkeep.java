@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.BackupSpreader;
+import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Repair;

@@ -14,9 +14,9 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -232,7 +232,13 @@ final class EntryRouter implements LaneRecords {
   }
 
   private void sample(
-      RoutedType type, int flags, long timeNs, int source, long sequence, byte[] bytes, int offset) {
+      RoutedType type,
+      int flags,
+      long timeNs,
+      int source,
+      long sequence,
+      byte[] bytes,
+      int offset) {
     if (counting && shared.sampler != null && shared.sampler.wantsNext()) {
       // Readers lie anywhere in their key's range, so any well-mixed hash stands for theirs.
       long hash = Positions.eventHash(source, sequence);

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;

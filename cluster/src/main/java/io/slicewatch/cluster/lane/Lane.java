@@ -16,7 +16,9 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.Protocol;
 import org.jspecify.annotations.Nullable;
 
-/** A lane's state machine on its log. It replays the log, and then serves as {@link LanePrimary}. */
+/**
+ * A lane's state machine on its log. It replays the log, and then serves as {@link LanePrimary}.
+ */
 public final class Lane implements LogOwner {
   private final Context context;
   private final NodeServices services;

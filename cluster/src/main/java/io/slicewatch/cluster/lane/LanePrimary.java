@@ -381,7 +381,8 @@ final class LanePrimary implements ClientListener {
     return !resigned && draft.waitingReplies() <= MAX_WAITING_REPLIES;
   }
 
-  void take(Source source, DataFrame frame, byte[] bytes, long nowNs, FrameIntake.Refusals refusals) {
+  void take(
+      Source source, DataFrame frame, byte[] bytes, long nowNs, FrameIntake.Refusals refusals) {
     source.misfits = frame.count() == 0 ? null : misfits.checkOf(source.declarations);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {

@@ -14,7 +14,8 @@ final class PostStamps {
   private final long[] timesNs;
 
   /** Stamps a post that truly arrived between {@code earliestNs} and {@code latestNs}. */
-  PostStamps(Post post, long firstNs, long earliestNs, long latestNs, boolean mayBeLate, long nowNs) {
+  PostStamps(
+      Post post, long firstNs, long earliestNs, long latestNs, boolean mayBeLate, long nowNs) {
     this.firstNs = firstNs;
     this.earliestNs = Math.min(earliestNs, firstNs);
     this.latestNs = latestNs;

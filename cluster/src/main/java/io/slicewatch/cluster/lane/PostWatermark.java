@@ -63,7 +63,11 @@ final class PostWatermark {
   private long lastRound;
 
   PostWatermark(
-      Context context, ClusterClock clock, EntryDraft draft, PostedTypes types, PostTrouble trouble) {
+      Context context,
+      ClusterClock clock,
+      EntryDraft draft,
+      PostedTypes types,
+      PostTrouble trouble) {
     this.context = context;
     this.clock = clock;
     this.draft = draft;

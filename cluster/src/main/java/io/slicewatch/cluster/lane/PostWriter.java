@@ -48,7 +48,12 @@ final class PostWriter implements FrameIntake.Refusals {
    * @param promisedNs what had been promised of those times before this post
    */
   PostWriter(
-      EntryDraft draft, FrameIntake intake, Post post, @Nullable PostStamps stamps, long promisedNs, long nowNs) {
+      EntryDraft draft,
+      FrameIntake intake,
+      Post post,
+      @Nullable PostStamps stamps,
+      long promisedNs,
+      long nowNs) {
     this.draft = draft;
     this.intake = intake;
     this.post = post;
@@ -207,7 +212,8 @@ final class PostWriter implements FrameIntake.Refusals {
     long untilNs = nextTimelyLine < lines.size() ? givenNs(lines.get(nextTimelyLine)) : nowNs;
     long afterNs = Sources.isOrdered(part.incarnation()) ? lastNs : 0;
     untilNs = Math.max(Math.max(1, afterNs), untilNs);
-    return new FrameIntake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
+    return new FrameIntake.Between(
+        Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
   }
 
   @Override

@@ -38,7 +38,12 @@ final class PostedSources {
   private final Bridges bridges;
   private final Map<String, Long> acceptedByType = new TreeMap<>();
 
-  PostedSources(EntryDraft draft, SourceWatch watch, SourceRegistry registry, SourceGaps gaps, Bridges bridges) {
+  PostedSources(
+      EntryDraft draft,
+      SourceWatch watch,
+      SourceRegistry registry,
+      SourceGaps gaps,
+      Bridges bridges) {
     this.draft = draft;
     this.gaps = gaps;
     this.watch = watch;

@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 
 /**
  * How far a lane has let the rules go. A rule stops at the least frontier of its types, so all that

@@ -18,8 +18,8 @@ import java.util.TreeMap;
  * One that stays behind what has been judged, as with a wrong clock, counts as silent.
  *
  * <p>Silence is measured on a clock of its own, which runs only while the lane commits and hears a
- * {@link MajorityContact}, and its node has no sources waiting to be heard. A pause, an outage, a split of
- * the cluster or another lane's failover therefore counts against no source.
+ * {@link MajorityContact}, and its node has no sources waiting to be heard. A pause, an outage, a
+ * split of the cluster or another lane's failover therefore counts against no source.
  */
 final class SourceWatch {
   /** How far the frontier stays behind the clock, so that a new source's first events fit in. */

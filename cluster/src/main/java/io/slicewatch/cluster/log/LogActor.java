@@ -40,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * to take part. That is the fence, and it needs no disk write: a copy serves a segment only if this
  * very process prepared it, so a restart is a fence too.
  *
- * <p>For the open segment the node is a {@link LogPrimary}, a {@link LogBackup}, a {@link Restart} or
- * nothing, and any of the first three can turn into a {@link Failover}. A {@link Handover} decides
- * when. Whatever its part, the node serves reads and keeps its files whole with an {@link SegmentRepair}.
+ * <p>For the open segment the node is a {@link LogPrimary}, a {@link LogBackup}, a {@link Restart}
+ * or nothing, and any of the first three can turn into a {@link Failover}. A {@link Handover}
+ * decides when. Whatever its part, the node serves reads and keeps its files whole with an {@link
+ * SegmentRepair}.
  */
 public final class LogActor implements Actor {
   private static final long SWEEP_NS = SECONDS.toNanos(1);
@@ -155,7 +156,9 @@ public final class LogActor implements Actor {
     if (failover != null || restart != null || missesPeer) {
       return Role.FAILING_OVER;
     }
-    return replica == null ? Role.SPARE : replica instanceof LogPrimary ? Role.PRIMARY : Role.BACKUP;
+    return replica == null
+        ? Role.SPARE
+        : replica instanceof LogPrimary ? Role.PRIMARY : Role.BACKUP;
   }
 
   private void tellOwner(Address from, Message message) {
@@ -300,7 +303,8 @@ public final class LogActor implements Actor {
   private void foundIfDue() {
     int turn = site.chain().candidates().indexOf(site.node());
     if (turn >= 0 && foundingTicks >= turn * FOUNDING_TURN_TICKS) {
-      failover = new Failover(site, reader, new FencedContents(Head.FIRST, new UncommittedTail(0)), null);
+      failover =
+          new Failover(site, reader, new FencedContents(Head.FIRST, new UncommittedTail(0)), null);
     }
   }
 

@@ -59,7 +59,8 @@ final class Restart {
     silentTicks = Math.min(silentTicks + 1, ABSENT_TICKS);
     if (contents != null) {
       boolean isHeadless = contents.head() == null;
-      site.send(site.peer(), new Fenced(epoch, contents.tail().end(), true, isRestored, isHeadless));
+      site.send(
+          site.peer(), new Fenced(epoch, contents.tail().end(), true, isRestored, isHeadless));
     }
   }
 

@@ -42,7 +42,8 @@ final class Departure {
         || known.logs().stream().noneMatch(log -> log.open().holders().contains(self))) {
       context.send(caller, new OperatorReply.Done("this node writes to no log any more"));
     } else if (!link.hasLeader() || !LogPlacement.canDoWithout(known.members(), List.of(self))) {
-      context.send(caller, new OperatorReply.Refused("no other nodes can take this node's logs", false));
+      context.send(
+          caller, new OperatorReply.Refused("no other nodes can take this node's logs", false));
     } else {
       context.schedule(POLL_NS, () -> poll(caller));
     }

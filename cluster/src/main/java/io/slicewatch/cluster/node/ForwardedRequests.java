@@ -88,6 +88,7 @@ final class ForwardedRequests {
   private OperatorReply timedOut() {
     String why =
         link.hasLeader() ? "the cluster did not finish in time" : "the controller has no leader";
-    return new OperatorReply.Refused(why + "; `slicewatch status` says what it is waiting for", true);
+    return new OperatorReply.Refused(
+        why + "; `slicewatch status` says what it is waiting for", true);
   }
 }

@@ -394,10 +394,12 @@ public final class NodeAgent implements Actor {
       case OperatorRequest.ApplyRules apply when map != null ->
           context.send(
               RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map, sinceNs));
-      case OperatorRequest.ApplyRules _ when context.monotonicNs() - sinceNs < ForwardedRequests.PATIENCE_NS ->
+      case OperatorRequest.ApplyRules _
+          when context.monotonicNs() - sinceNs < ForwardedRequests.PATIENCE_NS ->
           context.schedule(FIRST_MAP_RETRY_NS, () -> takeRequest(caller, request, sinceNs));
       case OperatorRequest.ApplyRules _ ->
-          context.send(caller, new OperatorReply.Refused("this node has not found the controller", true));
+          context.send(
+              caller, new OperatorReply.Refused("this node has not found the controller", true));
       case OperatorRequest.Join join -> join(caller, join);
       case OperatorRequest.Vouch vouch -> vouch(caller, vouch);
       default -> forward(caller, request);
@@ -409,7 +411,8 @@ public final class NodeAgent implements Actor {
    */
   private void join(Address caller, OperatorRequest.Join join) {
     ClusterMap known = peers.newest();
-    OperatorReply.Joined member = known == null ? null : OperatorReply.Joined.at(join.endpoint(), known);
+    OperatorReply.Joined member =
+        known == null ? null : OperatorReply.Joined.at(join.endpoint(), known);
     forwarded.run(
         join,
         member == null ? ForwardedRequests.PATIENCE_NS : STATUS_PATIENCE_NS,
@@ -433,7 +436,10 @@ public final class NodeAgent implements Actor {
         reply -> {
           boolean taken = vouchedFor.contains(vouch.node()) && !link.hasLeader();
           context.send(
-              caller, reply instanceof OperatorReply.Refused && taken ? new OperatorReply.Done(notEnough) : reply);
+              caller,
+              reply instanceof OperatorReply.Refused && taken
+                  ? new OperatorReply.Done(notEnough)
+                  : reply);
         });
   }
 

@@ -18,8 +18,8 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.RuleWarnings;
+import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import java.time.Duration;
@@ -56,7 +56,8 @@ public final class RuleDesk implements Actor {
   public record Prepare(ClusterMap map) implements Message {}
 
   /** From the agent: an operator's request, with the newest map and its own monotonic time. */
-  public record Apply(Address caller, OperatorRequest.ApplyRules request, ClusterMap map, long sinceNs)
+  public record Apply(
+      Address caller, OperatorRequest.ApplyRules request, ClusterMap map, long sinceNs)
       implements Message {}
 
   /** A request that has been merged into the files of a map's newest change, and compiled. */
@@ -103,7 +104,8 @@ public final class RuleDesk implements Actor {
       }
       case Apply apply when queue.size() >= MOST_QUEUED ->
           context.send(
-              apply.caller, new OperatorReply.Refused("too many changes of rules are waiting", true));
+              apply.caller,
+              new OperatorReply.Refused("too many changes of rules are waiting", true));
       case Apply apply -> queue.add(apply);
       case LaneMessage.Past lane when job != null && job.lanesAwaited.remove(lane.lane()) -> {
         Map<String, Long> used = job.firstUseNs;
@@ -130,14 +132,16 @@ public final class RuleDesk implements Actor {
       Apply apply = queue.remove();
       if (context.monotonicNs() - apply.sinceNs > ForwardedRequests.PATIENCE_NS) {
         // Its caller has gone on to another node, and may have applied newer files since.
-        context.send(apply.caller, new OperatorReply.Refused("this node could not apply it in time", true));
+        context.send(
+            apply.caller, new OperatorReply.Refused("this node could not apply it in time", true));
         continue;
       }
       try {
         start(apply);
       } catch (RuleException | RuleFileMerge.BadRequest bad) {
         job = null;
-        context.send(apply.caller, new OperatorReply.Refused(String.valueOf(bad.getMessage()), false));
+        context.send(
+            apply.caller, new OperatorReply.Refused(String.valueOf(bad.getMessage()), false));
       }
     }
   }
@@ -160,7 +164,8 @@ public final class RuleDesk implements Actor {
         apply.map.changes().getLast().ruleFiles(), map.changes().getLast().ruleFiles())) {
       // Its caller may be the one who made that edit. One who is still waiting tries again.
       context.send(
-          apply.caller, new OperatorReply.Refused("another request has just changed these files", true));
+          apply.caller,
+          new OperatorReply.Refused("another request has just changed these files", true));
       return;
     }
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
@@ -273,7 +278,8 @@ public final class RuleDesk implements Actor {
           job,
           job.lanesAwaited.isEmpty()
               ? dryRun(job)
-              : new OperatorReply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
+              : new OperatorReply.Refused(
+                  "lanes " + job.lanesAwaited + " are not answering", true));
       startNext();
     }
   }

@@ -70,7 +70,8 @@ final class Checker {
   private boolean closed;
 
   /** {@code reload} must close this, and get the state anew. */
-  Checker(ShardSite site, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload) {
+  Checker(
+      ShardSite site, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload) {
     this.reload = reload;
     this.site = site;
     this.digests = digests;

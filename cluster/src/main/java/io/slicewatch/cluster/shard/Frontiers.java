@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

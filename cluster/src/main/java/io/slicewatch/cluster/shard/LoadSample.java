@@ -7,8 +7,8 @@ import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,7 +63,8 @@ final class LoadSample {
     long hash = Positions.eventHash(incarnation, block.sequence(event));
     boolean keysOnly = block.flags(event) != 0;
     List<SampledStep> steps =
-        SampledStep.of(program, type, block.timeNs(event), hash, bytes, block.offset(event), keysOnly);
+        SampledStep.of(
+            program, type, block.timeNs(event), hash, bytes, block.offset(event), keysOnly);
     steps.removeIf(step ->
         !rules.get(step.route().rule().index())
             || !site.range.overlaps(step.first(), step.route().lastPosition(step.first())));

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its verdicts are a function of the lanes' logs alone, so it asks nobody's leave to publish
  * them, and any number of copies may cover a position at once. It first gets a state from {@link
- * StateRecovery}. Then {@link ShardIntake} pulls from the lanes, {@link Checker} runs the engine, {@link
- * Checkpoints} saves it and {@link StateSender} hands it to new copies.
+ * StateRecovery}. Then {@link ShardIntake} pulls from the lanes, {@link Checker} runs the engine,
+ * {@link Checkpoints} saves it and {@link StateSender} hands it to new copies.
  */
 public final class Shard implements Actor {
   static final Logger LOG = LoggerFactory.getLogger(Shard.class);

@@ -232,7 +232,10 @@ final class StateRecovery {
       // Of several that may start empty, the first does, and the others take its state.
       boolean mayGive =
           !emptyDonors.contains(other.id()) || (other.restored() && other.id() < self.id());
-      if (other.id() != self.id() && isUp(other) && mayGive && ShardSite.rangeOf(other).overlaps(lost)) {
+      if (other.id() != self.id()
+          && isUp(other)
+          && mayGive
+          && ShardSite.rangeOf(other).overlaps(lost)) {
         if (ShardSite.rangeOf(other).contains(position)) {
           return null;
         }
@@ -259,7 +262,8 @@ final class StateRecovery {
    */
   private @Nullable ShardCopy donorOf(long position) {
     return site.map().shards().stream()
-        .filter(other -> other.id() != site.copy.id() && ShardSite.rangeOf(other).contains(position))
+        .filter(
+            other -> other.id() != site.copy.id() && ShardSite.rangeOf(other).contains(position))
         .min(
             Comparator.comparing((ShardCopy other) -> !isUp(other))
                 .thenComparingInt(other -> failuresByDonor.getOrDefault(other.id(), 0))

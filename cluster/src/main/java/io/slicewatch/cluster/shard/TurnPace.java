@@ -9,8 +9,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a copy may take its next turn. A copy that alerts wait for claims its node's {@link
- * CpuPriority} when it is short of CPU, and the node's redundant copies then rest. Which kind a copy
- * is follows from its {@link Rank}, for which it tells the other copies of its range how far it is.
+ * CpuPriority} when it is short of CPU, and the node's redundant copies then rest. Which kind a
+ * copy is follows from its {@link Rank}, for which it tells the other copies of its range how far
+ * it is.
  */
 final class TurnPace {
   private static final long TELL_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -46,8 +47,8 @@ final class TurnPace {
     live = own != null && own.live();
     others =
         site.map().shards().stream()
-            .filter(
-                other -> other.id() != site.copy.id() && ShardSite.rangeOf(other).overlaps(site.range))
+            .filter(other ->
+                other.id() != site.copy.id() && ShardSite.rangeOf(other).overlaps(site.range))
             .toList();
     isBeingCopied =
         live && others.stream().anyMatch(other -> !other.live() && site.map().isUp(other.node()));

@@ -64,7 +64,11 @@ final class VerdictAppender {
   private int pagesAfterReadingBack;
 
   VerdictAppender(
-      Context context, Log log, VerdictRuns runs, long memoryBytes, BooleanSupplier mustWaitForRoom) {
+      Context context,
+      Log log,
+      VerdictRuns runs,
+      long memoryBytes,
+      BooleanSupplier mustWaitForRoom) {
     this.context = context;
     this.log = log;
     this.runs = runs;

@@ -71,7 +71,8 @@ public final class VerdictRelay implements Actor {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Relay request -> queue(new PendingBatch(from, request, VerdictBatch.count(request.batch())));
+      case Relay request ->
+          queue(new PendingBatch(from, request, VerdictBatch.count(request.batch())));
       case Published published when published.number() < 0 -> probeAnswered(~published.number());
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());
@@ -166,6 +167,7 @@ public final class VerdictRelay implements Actor {
   }
 
   private void send(long number, PendingBatch pending) {
-    context.send(map.log(LogChain.VERDICTS).primary(), new Publish(number, pending.request.batch()));
+    context.send(
+        map.log(LogChain.VERDICTS).primary(), new Publish(number, pending.request.batch()));
   }
 }

@@ -61,11 +61,13 @@ public record VerdictRun(
   }
 
   VerdictRun storedAt(long timeNs) {
-    return new VerdictRun(firstOffset, end, verdicts, bytes, minTimeNs, maxTimeNs, timeNs, bytesByRule);
+    return new VerdictRun(
+        firstOffset, end, verdicts, bytes, minTimeNs, maxTimeNs, timeNs, bytesByRule);
   }
 
   /** What is left from an offset on. Its counts and times stay, and so are only bounds. */
   VerdictRun from(long offset) {
-    return new VerdictRun(offset, end, verdicts, bytes, minTimeNs, maxTimeNs, storedNs, bytesByRule);
+    return new VerdictRun(
+        offset, end, verdicts, bytes, minTimeNs, maxTimeNs, storedNs, bytesByRule);
   }
 }

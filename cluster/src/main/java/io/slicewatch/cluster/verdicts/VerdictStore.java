@@ -262,7 +262,8 @@ public final class VerdictStore implements LogOwner {
     }
     long ageingNs = downtime.ageingNs(nowNs);
     runs.expireBundles(ageingNs - retention.ageNs());
-    long keptFrom = term().compactor().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
+    long keptFrom =
+        term().compactor().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
     cutByDiskNs = term().trimming().isCutByDisk() ? nowNs : cutByDiskNs;
     if (keptFrom > trimOffset) {
       context.send(

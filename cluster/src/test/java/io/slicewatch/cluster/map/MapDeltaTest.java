@@ -59,7 +59,8 @@ class MapDeltaTest {
       byte[] flipped = stored.clone();
       flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       assertThat(StoredRecords.read(flipped, VoterSeat.class)).isEmpty();
-      assertThat(StoredRecords.read(Arrays.copyOf(stored, bit / Byte.SIZE), VoterSeat.class)).isEmpty();
+      assertThat(StoredRecords.read(Arrays.copyOf(stored, bit / Byte.SIZE), VoterSeat.class))
+          .isEmpty();
     }
   }
 }

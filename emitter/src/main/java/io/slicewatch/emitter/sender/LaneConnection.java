@@ -309,8 +309,8 @@ final class LaneConnection implements Platform.Listener {
   /** An owner that has said hello or closed sends nothing more until it has its own answer. */
   private boolean isOwedAnswer() {
     return owners.values().stream()
-        .anyMatch(
-            owner -> owner.state == HandleOwner.State.GREETING || owner.state == HandleOwner.State.CLOSING);
+        .anyMatch(owner ->
+            owner.state == HandleOwner.State.GREETING || owner.state == HandleOwner.State.CLOSING);
   }
 
   private void followPrimary() {

@@ -2,8 +2,8 @@ package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
-import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -55,7 +55,8 @@ final class Outbox {
     this.time = time;
     this.sealer = new Sealer(spool, clock, time, ring == null);
     this.ring = ring;
-    this.overflowBackoff = ring == null || spool.source().ownTimes() ? null : new OverflowBackoff(ring, clock);
+    this.overflowBackoff =
+        ring == null || spool.source().ownTimes() ? null : new OverflowBackoff(ring, clock);
     this.refusedTimes =
         ring != null && spool.source().ownTimes() ? new RefusedTimes(ring, clock) : null;
     this.reader = new SpoolReader(spool, ring == null);

@@ -1,8 +1,8 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
-import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 
@@ -263,7 +263,12 @@ final class Sealer {
 
   /** Rounding must not take a record back past what earlier ones allowed to be promised. */
   private void sealWithinPromises(
-      SpoolReader.Cursor record, long timeNs, long beganNs, long earlyNs, long lateNs, long liftNs) {
+      SpoolReader.Cursor record,
+      long timeNs,
+      long beganNs,
+      long earlyNs,
+      long lateNs,
+      long liftNs) {
     long roomNs = Math.max(0, beganNs - spool.earliestNs());
     if (earlyNs + liftNs <= roomNs) {
       record.seal(timeNs, earlyNs, lateNs, liftNs);

@@ -61,7 +61,8 @@ public final class SourceSession extends HandleOwner {
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
 
-  SourceSession(Sender sender, Spool spool, SourceClock clock, @Nullable Ring ring, boolean shares) {
+  SourceSession(
+      Sender sender, Spool spool, SourceClock clock, @Nullable Ring ring, boolean shares) {
     this.sender = sender;
     this.spool = spool;
     this.clock = clock;

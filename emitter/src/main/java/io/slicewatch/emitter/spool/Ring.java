@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writers' side of a spool. Any number of threads append, and none ever waits for another.
  *
- * <p>A writer claims its bytes with one atomic add on the {@link TailWord}, and publishes the record by
- * storing its length. So records are in order of their claims, and their stamps only nearly so: the
- * sender raises each to the one before it. A lock would keep stamps in order, but its holder can be
- * descheduled while every other thread of the application waits.
+ * <p>A writer claims its bytes with one atomic add on the {@link TailWord}, and publishes the
+ * record by storing its length. So records are in order of their claims, and their stamps only
+ * nearly so: the sender raises each to the one before it. A lock would keep stamps in order, but
+ * its holder can be descheduled while every other thread of the application waits.
  *
  * <p>The ring is a chain of chunks and not one circle, which over time would touch every page of
  * even an idle source's spool. A writer that finds the last chunk full takes a free one, writes in
@@ -182,7 +182,8 @@ public final class Ring {
       } else if (TailWord.has(tail, TailWord.CLOSED)) {
         return Outcome.CLOSED;
       } else if (!tryNextChunk(tail)
-          && AtomicWords.compareAndSet(buffer, Spool.TAIL, tail, TailWord.with(tail, TailWord.BLIND))) {
+          && AtomicWords.compareAndSet(
+              buffer, Spool.TAIL, tail, TailWord.with(tail, TailWord.BLIND))) {
         blindDrops.incrementAndGet();
         return Outcome.BLIND;
       }

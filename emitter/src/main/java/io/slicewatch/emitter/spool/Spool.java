@@ -341,7 +341,10 @@ public final class Spool {
     AtomicWords.publishLong(buffer, EARLIEST, AtomicWords.getLong(buffer, START));
     zeroChunk(0);
     AtomicWords.publishLong(
-        buffer, TAIL, TailWord.with(TailWord.movedTo(0, 0, layout.chunkBytes()), TailWord.BLIND | TailWord.CLOSED));
+        buffer,
+        TAIL,
+        TailWord.with(
+            TailWord.movedTo(0, 0, layout.chunkBytes()), TailWord.BLIND | TailWord.CLOSED));
     setHead(0, acknowledgedSequence());
   }
 

@@ -324,7 +324,8 @@ public final class SpoolReader {
     public void seal(long finalNs, long earlyNs, long lateNs, long liftNs) {
       AtomicWords.publishLong(buffer, at() + Records.TIME, finalNs);
       if (spool.hasOrigins()) {
-        AtomicWords.publishLong(buffer, at() + Records.ORIGIN, Records.bounds(earlyNs, lateNs, liftNs));
+        AtomicWords.publishLong(
+            buffer, at() + Records.ORIGIN, Records.bounds(earlyNs, lateNs, liftNs));
       } else {
         AtomicWords.publishInt(buffer, at() + Records.SHAPE, shape() | Records.V1_SEALED);
       }
@@ -333,7 +334,8 @@ public final class SpoolReader {
     /** Fixes its time and early bound, and keeps what is needed to {@link #seal} it later. */
     public void sealTentatively(long finalNs, long earlyNs, long monotonicNs) {
       AtomicWords.publishLong(buffer, at() + Records.TIME, finalNs);
-      AtomicWords.publishLong(buffer, at() + Records.ORIGIN, Records.tentative(earlyNs, monotonicNs));
+      AtomicWords.publishLong(
+          buffer, at() + Records.ORIGIN, Records.tentative(earlyNs, monotonicNs));
     }
 
     private int shape() {

@@ -10,9 +10,9 @@ import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.Condition;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.EventSchema.Field;
 import io.slicewatch.wire.FieldType;
@@ -94,7 +94,8 @@ final class JoinLayout {
                     name -> cellNames.indexOf(trigger.fieldByParameter().getOrDefault(name, "")))
                 .toArray();
         triggers.add(
-            new BoundCells(places, rule.feedsWindow(trigger) || HandoverSteps.changes(rule, trigger)));
+            new BoundCells(
+                places, rule.feedsWindow(trigger) || HandoverSteps.changes(rule, trigger)));
       }
     }
   }

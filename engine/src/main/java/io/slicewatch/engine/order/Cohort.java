@@ -13,5 +13,6 @@ record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable TracePlace rea
           .thenComparing(
               Cohort::reached,
               Comparator.nullsFirst(
-                  Comparator.comparingInt(TracePlace::source).thenComparingLong(TracePlace::sequence)));
+                  Comparator.comparingInt(TracePlace::source)
+                      .thenComparingLong(TracePlace::sequence)));
 }

@@ -2,8 +2,8 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.order.KeyHasher.KeyField;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -46,8 +46,8 @@ public final class Families {
     familyByRule = Arrays.copyOf(familyByRule, next.rules().size());
     memberByRule = Arrays.copyOf(memberByRule, next.rules().size());
     next.rules().subList(known, next.rules().size()).stream()
-        .filter(
-            rule -> rule.untilNs() == Long.MAX_VALUE && SieveObstacles.ofRule(rule.written()) == null)
+        .filter(rule ->
+            rule.untilNs() == Long.MAX_VALUE && SieveObstacles.ofRule(rule.written()) == null)
         .sorted(Comparator.comparing(rule -> rule.layout().ownParameter() >= 0))
         .forEach(this::admit);
     int knownTypes = entrancesByType.length;

@@ -71,7 +71,8 @@ final class MemberStep {
     this.firstNewWord = firstNewWord;
     this.lines = stored == null && !mayOpen ? new Line[0] : route.lines(state());
     this.first = lines.length == 0 ? null : lines[0];
-    this.isUnknown = Arrays.stream(lines).anyMatch(line -> SieveObstacles.ofLine(line.source()) != null);
+    this.isUnknown =
+        Arrays.stream(lines).anyMatch(line -> SieveObstacles.ofLine(line.source()) != null);
 
     int watchedState = stored == null ? StepState.ABSENT : stored.state();
     boolean isWatched =

@@ -3,8 +3,8 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.Arrays;
 
 /**
@@ -49,7 +49,8 @@ final class DecodedEvents {
     int start = byteCount;
     into[record + PLACE] = (long) event << Integer.SIZE | start;
     into[record + ORIGIN] =
-        (long) flags << Integer.SIZE | ChangeCause.origin(block.source(event), block.errorGrade(event));
+        (long) flags << Integer.SIZE
+            | ChangeCause.origin(block.source(event), block.errorGrade(event));
     into[record] = block.timeNs(event);
     append(
         from, offset, plan.type.decode(from, offset, flags != 0, program, into, record + FIELDS));

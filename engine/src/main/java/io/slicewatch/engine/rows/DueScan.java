@@ -32,7 +32,8 @@ final class DueScan implements DueInstance {
             case Group group when group.dueNs <= afterNs -> {}
             case Group group -> {
               PartialIndex partial = group.family.partial;
-              partial.forEachFrom(group.head, ref -> show(partial.table, store.address(ref), visitor));
+              partial.forEachFrom(
+                  group.head, ref -> show(partial.table, store.address(ref), visitor));
             }
           }
         });

@@ -22,8 +22,8 @@ final class Expiry {
   }
 
   /**
-   * Ends what it can of the next rows of a sorted page, in a table that has no partial index. Tells whether
-   * that freed the page.
+   * Ends what it can of the next rows of a sorted page, in a table that has no partial index. Tells
+   * whether that freed the page.
    */
   boolean endRows(RowPage page, long untilNs, Stepper stepper) {
     Table table = page.table;

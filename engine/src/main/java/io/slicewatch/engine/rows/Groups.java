@@ -8,17 +8,18 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one partial index's families, and the moves that make a parent's event cost by states.
+ * The groups of one partial index's families, and the moves that make a parent's event cost by
+ * states.
  *
  * <p>When a line treats every member alike, the groups in a state are joined and given a new state,
  * deadline and evidence, and no row is touched. A row learns of it when it next takes a step of its
  * own. The timers that rows had before go stale, and are swept as their pages come due. Rows of a
  * group that ended are removed a few at a time.
  *
- * <p>A table may have several partial indexes, and a move in one leaves the others' groups out of date. So
- * only one partial index at a time may have moved groups, and the others step their members one by one
- * meanwhile. When that has cost as much as the moved rows number, those are rewritten and the turn
- * passes.
+ * <p>A table may have several partial indexes, and a move in one leaves the others' groups out of
+ * date. So only one partial index at a time may have moved groups, and the others step their
+ * members one by one meanwhile. When that has cost as much as the moved rows number, those are
+ * rewritten and the turn passes.
  */
 final class Groups {
   /** Smaller groups are joined by marking their rows again, which frees the group at once. */
@@ -30,7 +31,9 @@ final class Groups {
   private final Numbered<Group> groups = new Numbered<>();
   private long movedRows;
 
-  /** How many members have been stepped one by one because another partial index had moved groups. */
+  /**
+   * How many members have been stepped one by one because another partial index had moved groups.
+   */
   private long steppedRows;
 
   Groups(PartialIndex partial) {

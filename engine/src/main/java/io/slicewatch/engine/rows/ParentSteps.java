@@ -59,7 +59,8 @@ final class ParentSteps {
   }
 
   /** Steps an event's children, or goes on with them if it is {@link RuleRun#unfinished}. */
-  void applyEvent(PartialIndex[] partials, Route route, BoundKeys keys, long eventNs, long eventCause) {
+  void applyEvent(
+      PartialIndex[] partials, Route route, BoundKeys keys, long eventNs, long eventCause) {
     timeNs = eventNs;
     cause = eventCause;
     RuleRun run = partials[0].table.run;

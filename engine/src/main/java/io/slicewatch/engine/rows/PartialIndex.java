@@ -52,7 +52,8 @@ final class PartialIndex {
   private @Nullable Family left;
 
   /** A list of {@code familySize} rows becomes a family. */
-  PartialIndex(Table table, int mask, int linkOffset, int familySize, @Nullable PartialIndex nextPartial) {
+  PartialIndex(
+      Table table, int mask, int linkOffset, int familySize, @Nullable PartialIndex nextPartial) {
     this.table = table;
     this.mask = mask;
     this.nextPartial = nextPartial;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
@@ -105,14 +105,17 @@ final class PlainSteps {
     table.count(state, 1, weight * Row.digestFactor(state, deadlineNs));
     table.index.add(hash, ref);
     int next = 0;
-    for (PartialIndex partial = table.firstPartial; partial != null; partial = partial.nextPartial) {
+    for (PartialIndex partial = table.firstPartial;
+        partial != null;
+        partial = partial.nextPartial) {
       keys.view(events, record, record + plan.partialCells[next++], partial.mask);
       partial.add(ref, address, keys, weight);
     }
     return true;
   }
 
-  private boolean stepStored(RoutePlan plan, Table table, long match, long slot, Interest interest) {
+  private boolean stepStored(
+      RoutePlan plan, Table table, long match, long slot, Interest interest) {
     int ref = Buckets.value(slot);
     long address = store.address(ref);
     int state = RowLayout.liveState(address);
@@ -162,7 +165,9 @@ final class PlainSteps {
     int size = layout.plainSize(length);
     if (target == Line.DONE) {
       int next = 0;
-      for (PartialIndex partial = table.firstPartial; partial != null; partial = partial.nextPartial) {
+      for (PartialIndex partial = table.firstPartial;
+          partial != null;
+          partial = partial.nextPartial) {
         keys.view(events, record, record + plan.partialCells[next++], partial.mask);
         partial.remove(ref, address, keys, weight);
       }

@@ -66,7 +66,10 @@ final class Prefetch {
     this.pages = pages;
   }
 
-  /** Packs what to fetch of a table's rows: their size, and where the links of their partial indexes are. */
+  /**
+   * Packs what to fetch of a table's rows: their size, and where the links of their partial indexes
+   * are.
+   */
   static int shape(int rowBytes, int linksOffset, int partials) {
     return Math.min(partials, Byte.MAX_VALUE) << 24
         | Math.min(linksOffset, LAST_IN_BLOCK) << 12

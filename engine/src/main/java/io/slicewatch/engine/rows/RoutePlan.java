@@ -31,12 +31,17 @@ final class RoutePlan {
   /** The table of the event's own binding, if that is at a level. */
   final @Nullable Table table;
 
-  /** The partial indexes of the levels that have more parameters than the route binds, if there are any. */
+  /**
+   * The partial indexes of the levels that have more parameters than the route binds, if there are
+   * any.
+   */
   final PartialIndex @Nullable [] partials;
 
   final @Nullable Lookup lookups;
 
-  /** For each partial index of {@link #table}, the cell of the part of the binding that it goes by. */
+  /**
+   * For each partial index of {@link #table}, the cell of the part of the binding that it goes by.
+   */
   final int[] partialCells;
 
   /** Whether an event can step or copy no row but the one with its own binding. */
@@ -69,7 +74,11 @@ final class RoutePlan {
           int shapeMask = partial.mask == mask || mayAddRow ? WHOLE_ROW : Prefetch.NO_ROW;
           needed =
               new Lookup(
-                  partial.index, each.layout, shapeMask, type.bindingCell(route, partial.mask), needed);
+                  partial.index,
+                  each.layout,
+                  shapeMask,
+                  type.bindingCell(route, partial.mask),
+                  needed);
         }
       }
     }

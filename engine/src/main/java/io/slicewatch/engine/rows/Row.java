@@ -76,7 +76,8 @@ final class Row {
     enteredNs = timeNs;
     boolean byTimer = ChangeCause.source(cause) == ChangeCause.TIMER;
     enteredCause =
-        ChangeCause.in(byTimer ? ChangeCause.graded(cause, ChangeCause.grade(enteredCause)) : cause, state);
+        ChangeCause.in(
+            byTimer ? ChangeCause.graded(cause, ChangeCause.grade(enteredCause)) : cause, state);
     changedNs = NO_TIME;
     changedCause = 0;
     state = target;

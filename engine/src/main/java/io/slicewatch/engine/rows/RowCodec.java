@@ -166,7 +166,9 @@ final class RowCodec {
       number = ++sourceCount;
       map(source, sourceCount);
     }
-    long step = (number << triggerBits | ChangeCause.trigger(cause)) << stateBits | ChangeCause.state(cause);
+    long step =
+        (number << triggerBits | ChangeCause.trigger(cause)) << stateBits
+            | ChangeCause.state(cause);
     out.writeVarint(step << gradeBits | ChangeCause.grade(cause));
     if (isNew) {
       out.writeBytes(sources.nameUtf8(source));
@@ -184,7 +186,8 @@ final class RowCodec {
     }
     return ChangeCause.of(
         ChangeCause.origin(
-            number == 0 ? ChangeCause.TIMER : mapped[number], (int) graded & ((1 << gradeBits) - 1)),
+            number == 0 ? ChangeCause.TIMER : mapped[number],
+            (int) graded & ((1 << gradeBits) - 1)),
         (int) (packed >>> stateBits) & ((1 << triggerBits) - 1),
         (int) packed & ((1 << stateBits) - 1));
   }

@@ -3,9 +3,9 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
-import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
@@ -250,7 +250,8 @@ final class RowInspector {
     if (row.openedNs != Row.NO_TIME && !openedIsListed) {
       // Only an instance of the first level is sure to have started fresh.
       String from = level == 0 ? rule.stateName(0) : "";
-      evidence.add(event(rule, row.openedNs, row.openedCause, from, ChangeCause.state(row.openedCause)));
+      evidence.add(
+          event(rule, row.openedNs, row.openedCause, from, ChangeCause.state(row.openedCause)));
     }
     if (row.enteredNs != Row.NO_TIME) {
       int from = ChangeCause.state(row.enteredCause);

@@ -281,7 +281,8 @@ final class RowLayout {
    */
   void keepGrade(long row, int grade) {
     if (storesTimes && grade > ChangeCause.grade(openedCause(row))) {
-      writeOpened(row, Memory.getLong(row + OPENED_NS), ChangeCause.graded(openedCause(row), grade));
+      writeOpened(
+          row, Memory.getLong(row + OPENED_NS), ChangeCause.graded(openedCause(row), grade));
     }
   }
 
@@ -368,7 +369,8 @@ final class RowLayout {
   /** Notes the size of a new row, which stands for all when fetching ahead. */
   void noteSize(int size) {
     if (size != Prefetch.withoutLinks(shape)) {
-      shape = Prefetch.shape(size, linksOffset, (keysOffset - linksOffset) / PartialIndex.LINK_BYTES);
+      shape =
+          Prefetch.shape(size, linksOffset, (keysOffset - linksOffset) / PartialIndex.LINK_BYTES);
     }
   }
 

@@ -182,7 +182,9 @@ final class SnapshotReader implements Restore {
       prefetch.add(table.index, pendingKeys[i].hash, Prefetch.NO_ROW);
       for (PartialIndex partial : table.partials) {
         prefetch.add(
-            partial.index, pendingKeys[i].hash(partial.mask), Prefetch.withoutLinks(table.layout.shape));
+            partial.index,
+            pendingKeys[i].hash(partial.mask),
+            Prefetch.withoutLinks(table.layout.shape));
       }
     }
     prefetch.fetchLookups();

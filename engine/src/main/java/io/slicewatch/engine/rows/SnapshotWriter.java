@@ -84,7 +84,8 @@ final class SnapshotWriter implements Snapshot {
     this.windows = engine.windows().snapshotEntries(range);
     this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
-    Predicate<RowPage> isOutside = filter == null ? _ -> false : store.coldPositions.outside(filter);
+    Predicate<RowPage> isOutside =
+        filter == null ? _ -> false : store.coldPositions.outside(filter);
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
         list(table, isOutside);

@@ -35,7 +35,8 @@ final class Table {
   final Freezer freezer;
 
   /**
-   * The partial indexes again, as a list: most tables have none or one, and a loop over an array costs more.
+   * The partial indexes again, as a list: most tables have none or one, and a loop over an array
+   * costs more.
    */
   final @Nullable PartialIndex firstPartial;
 
@@ -69,7 +70,13 @@ final class Table {
     this.partials = new PartialIndex[partialMasks.length];
     PartialIndex next = null;
     for (int i = partials.length - 1; i >= 0; i--) {
-      next = new PartialIndex(this, partialMasks[i], layout.linksOffset + i * PartialIndex.LINK_BYTES, familySize, next);
+      next =
+          new PartialIndex(
+              this,
+              partialMasks[i],
+              layout.linksOffset + i * PartialIndex.LINK_BYTES,
+              familySize,
+              next);
       partials[i] = next;
     }
     this.firstPartial = next;
@@ -97,7 +104,10 @@ final class Table {
     return index.hasFrozen() ? findFrozen(index, keys, mask) : RowStore.NONE;
   }
 
-  /** Ends a look-up of some keys that the buckets of this table's index, or a partial index's, lacked. */
+  /**
+   * Ends a look-up of some keys that the buckets of this table's index, or a partial index's,
+   * lacked.
+   */
   int findFrozen(HashIndex searched, BoundKeys keys, int keysMask) {
     int ref = freezer.thaw(searched, keys.hash(keysMask));
     return ref != RowStore.NONE && hasKeys(ref, keys, keysMask) ? ref : RowStore.NONE;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;

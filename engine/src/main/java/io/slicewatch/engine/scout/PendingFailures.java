@@ -2,8 +2,8 @@ package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -7,9 +7,9 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,11 +21,11 @@ import java.util.function.LongPredicate;
  * nothing still to come can change. The engine reaches each of them later, with the same ID.
  *
  * <p>The scout has no instances of its own. It reads the inbox ahead of the engine and threads the
- * events by binding. When a step could fail, it {@linkplain BindingReplay replays} that one binding from
- * the engine's row, and only if that does fail does it reason about what the overdue sources could
- * still send. A step that they could change is asked about again when they return. A copy of the
- * rows would go stale as soon as a source returned and the engine moved. A list of events does not:
- * the returned events join it, and each replay starts from wherever the engine is.
+ * events by binding. When a step could fail, it {@linkplain BindingReplay replays} that one binding
+ * from the engine's row, and only if that does fail does it reason about what the overdue sources
+ * could still send. A step that they could change is asked about again when they return. A copy of
+ * the rows would go stale as soon as a source returned and the engine moved. A list of events does
+ * not: the returned events join it, and each replay starts from wherever the engine is.
  *
  * <p>It only reads the engine, and it may skip anything, so giving up is always safe. It takes a
  * rule's rows to be as they were at the cut, so a rule that it {@link #isOutFor} must not be

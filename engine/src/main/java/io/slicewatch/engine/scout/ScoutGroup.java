@@ -7,8 +7,8 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Values;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
     this.eventLists = new EventLists(program);
     this.tapsByType = new ScoutedRoute[program.types().size()][];
     RuleScout.Camp camp =
-        new RuleScout.Camp(engine, eventLists, new GatheredEvents(eventLists, engine.sources()), sink);
+        new RuleScout.Camp(
+            engine, eventLists, new GatheredEvents(eventLists, engine.sources()), sink);
     rules.stream().forEach(rule -> ruleScouts.add(new RuleScout(program.rule(rule), camp)));
   }
 
@@ -114,11 +115,13 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
     for (ScoutedRoute scoutedRoute : scoutedRoutes(type)) {
       // The event may be here for another rule, and this one's rows for it elsewhere.
       long first = scoutedRoute.route.firstPosition(hashByField, 0);
-      if (!engine.range().overlaps(first, first | scoutedRoute.openBits) || !scoutedRoute.route.appliesAt(timeNs)) {
+      if (!engine.range().overlaps(first, first | scoutedRoute.openBits)
+          || !scoutedRoute.route.appliesAt(timeNs)) {
         continue;
       }
       if (isLost) {
-        scoutedRoute.ruleScout.blockUntil(scoutedRoute.ruleScout.isWriter(scoutedRoute.route) ? timeNs : Long.MIN_VALUE);
+        scoutedRoute.ruleScout.blockUntil(
+            scoutedRoute.ruleScout.isWriter(scoutedRoute.route) ? timeNs : Long.MIN_VALUE);
         if ((block.flags(event) & EventBlock.LATE) != 0) {
           scoutedRoute.ruleScout.lateAt(timeNs);
         }

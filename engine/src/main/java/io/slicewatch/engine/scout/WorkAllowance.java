@@ -1,9 +1,9 @@
 package io.slicewatch.engine.scout;
 
 /**
- * Bounds a {@link RuleScout}'s work that does not follow the number of events: listing a parent's children,
- * rehearsing, and reading long lists again for each new event. A parent that the engine moves at a
- * fixed cost would otherwise cost the scout a look at every child, every time.
+ * Bounds a {@link RuleScout}'s work that does not follow the number of events: listing a parent's
+ * children, rehearsing, and reading long lists again for each new event. A parent that the engine
+ * moves at a fixed cost would otherwise cost the scout a look at every child, every time.
  */
 final class WorkAllowance {
   /** The unit is about the time that it takes to look at one instance. */

@@ -144,7 +144,8 @@ final class FamilyTerms {
     this.rings = rings;
     this.parentMasks = family.parentMasks();
     this.children = family.wide == 0 ? -1 : family.wide;
-    this.racingMembers = new RacingMembers(family, member -> member(member).races, engine.sources());
+    this.racingMembers =
+        new RacingMembers(family, member -> member(member).races, engine.sources());
     this.members = new Member[family.size()];
   }
 

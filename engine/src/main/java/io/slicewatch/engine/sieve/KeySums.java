@@ -104,7 +104,8 @@ final class KeySums {
     return (summary & terms.addingSlots) != 0
         && (summary & (MatchWindow.UNUSUAL | terms.wideSlots)) == 0
         && Integer.bitCount(summary) <= MOST_TALLIES
-        && (times.errorNs() == 0 || !terms.racingMembers.mayMatter(summary, terms.membersOf(summary)));
+        && (times.errorNs() == 0
+            || !terms.racingMembers.mayMatter(summary, terms.membersOf(summary)));
   }
 
   private void findAmounts(FamilyTerms terms, PassTerms pass) {

@@ -17,8 +17,8 @@ import io.slicewatch.reference.RandomTraces;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -154,7 +154,7 @@ class RulesApartTest {
         continue;
       }
       if (input instanceof Input.Event event) {
-        EventType type = engine.program().latestType(event.event().type());
+        RoutedType type = engine.program().latestType(event.event().type());
         byte[] fields = event.event().encode(type.schema(), event.flags() != 0);
         int source = engine.sources().intern(event.event().source(), 0);
         int added = block.add(type.index(), event.placeNs(), source, event.sequence(), fields, 0);

@@ -76,7 +76,9 @@ class ShortCutsTest {
     long cause = ChangeCause.of(Sources.MAX_SOURCES - 1, 1023, 1022);
 
     assertThat(cause & ~ChangeCause.MASK).isZero();
-    assertThat(List.of(ChangeCause.source(cause), ChangeCause.trigger(cause), ChangeCause.state(cause)))
+    assertThat(
+            List.of(
+                ChangeCause.source(cause), ChangeCause.trigger(cause), ChangeCause.state(cause)))
         .containsExactly(Sources.MAX_SOURCES - 1, 1023, 1022);
   }
 }

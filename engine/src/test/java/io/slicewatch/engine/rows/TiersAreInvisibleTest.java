@@ -5,11 +5,11 @@ import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.RandomRules;

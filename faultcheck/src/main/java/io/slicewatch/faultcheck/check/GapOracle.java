@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds to an {@link VerdictOracle} what is due from the rules whose gaps have unknown keys: the past of an
- * edit, delayed posts, lost sources and long overflows.
+ * Adds to an {@link VerdictOracle} what is due from the rules whose gaps have unknown keys: the
+ * past of an edit, delayed posts, lost sources and long overflows.
  */
 final class GapOracle {
   /** A stretch that must be reported for a whole rule. */
@@ -146,7 +146,8 @@ final class GapOracle {
     Slice slice = new Slice("delivered", parcel.key());
     TimeSpan deadline = parcel.time().plus(SECOND);
     Truth broken = after(oracle.timeOf("deliver", parcel), deadline);
-    TimeSpan life = oracle.bounds.around(new TimeSpan(parcel.time().earliestNs(), deadline.latestNs()));
+    TimeSpan life =
+        oracle.bounds.around(new TimeSpan(parcel.time().earliestNs(), deadline.latestNs()));
     if (overflows.stream().anyMatch(life::overlaps)) {
       livesInOverflows.put(slice, life);
       doubt(slice, oracle.wasLost("deliver", parcel) ? Truth.YES : broken);

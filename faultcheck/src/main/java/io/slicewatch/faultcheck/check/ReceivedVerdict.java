@@ -83,7 +83,8 @@ record ReceivedVerdict(
 
   /** The stretch of the gap that it reports. */
   TimeSpan stretch() {
-    return new TimeSpan(timeNs, Timestamps.parse(tree().path("gaps").path(0).path("until").asString()));
+    return new TimeSpan(
+        timeNs, Timestamps.parse(tree().path("gaps").path(0).path("until").asString()));
   }
 
   private JsonNode tree() {

@@ -64,7 +64,10 @@ final class RequestCheck {
   /** What was taken is a violation, what was refused is none, and refusals are reported as gaps. */
   private void checkAlarms(List<ReceivedVerdict> verdicts) {
     Set<String> raised =
-        verdicts.stream().filter(ReceivedVerdict::violation).map(ReceivedVerdict::key).collect(Collectors.toSet());
+        verdicts.stream()
+            .filter(ReceivedVerdict::violation)
+            .map(ReceivedVerdict::key)
+            .collect(Collectors.toSet());
     for (Sent alarm : sent("alarm")) {
       findings.require(
           Promise.BAD_POSTS_ARE_REFUSED,

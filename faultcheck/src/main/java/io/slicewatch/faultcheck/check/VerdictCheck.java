@@ -47,7 +47,8 @@ final class VerdictCheck {
 
   void check(Collection<ReceivedVerdict> all) {
     Entry.Began began = only(Entry.Began.class, history).getFirst();
-    List<ReceivedVerdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
+    List<ReceivedVerdict> ours =
+        all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
     checkMassLosses(ours);
     checkFailures(ours.stream().filter(v -> v.violation() || v.isRace()).toList());
     checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList());

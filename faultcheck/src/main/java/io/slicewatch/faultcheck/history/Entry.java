@@ -17,7 +17,8 @@ public sealed interface Entry {
   record Began(int version, String run, long atMs, long timeNs, boolean shared) implements Entry {
     /** Converts a stretch of the recorder's wall clock. */
     public TimeSpan inClusterTime(long fromMs, long untilMs) {
-      return new TimeSpan((fromMs - atMs) * Timestamps.MILLISECOND, (untilMs - atMs) * Timestamps.MILLISECOND)
+      return new TimeSpan(
+              (fromMs - atMs) * Timestamps.MILLISECOND, (untilMs - atMs) * Timestamps.MILLISECOND)
           .plus(timeNs);
     }
   }
@@ -56,7 +57,8 @@ public sealed interface Entry {
   record Clocked(TimeSpan own, TimeSpan cluster) implements Entry {
     /** How far the cluster's time may have been ahead of that clock. */
     public TimeSpan offset() {
-      return new TimeSpan(cluster.earliestNs() - own.latestNs(), cluster.latestNs() - own.earliestNs());
+      return new TimeSpan(
+          cluster.earliestNs() - own.latestNs(), cluster.latestNs() - own.earliestNs());
     }
   }
 

@@ -27,7 +27,9 @@ final class BadPosts {
       String bad =
           hasBadLine
               ? alarm("null")
-              : alarm("\"%s\",\"after\":\"%s\"".formatted(wild, Timestamps.format(nowNs + 60 * SECOND)));
+              : alarm(
+                  "\"%s\",\"after\":\"%s\""
+                      .formatted(wild, Timestamps.format(nowNs + 60 * SECOND)));
       ClusterApi.Answer answer =
           run.api.send(
               run.api.anyNode(),

@@ -87,7 +87,10 @@ public final class HistoryRecorder {
       writers.add(start("vanishing sources", vanishing::play));
       writers.add(start("overflowing source", overflow::play));
       if (rewordings != null) {
-        writers.add(start("keyed", new TickPoster(run, "keyed", RetriedPosts.Choice.RANDOM_WITH_KEYS)::count));
+        writers.add(
+            start(
+                "keyed",
+                new TickPoster(run, "keyed", RetriedPosts.Choice.RANDOM_WITH_KEYS)::count));
         writers.add(start("rewordings", rewordings::edit));
         writers.add(start("knocks", rewordings::knock));
         writers.add(start("bad posts", () -> BadPosts.play(run, clock.emitter::clusterTimeNs)));
@@ -152,7 +155,8 @@ public final class HistoryRecorder {
       TimeSpan own = new TimeSpan(beforeNs, System.nanoTime());
       run.history.add(new Entry.ClockError(timeNs, errorNs));
       errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
-      run.history.add(new Entry.Clocked(own, TimeSpan.at(timeNs).widened(Math.min(errorNs, DAY_NS))));
+      run.history.add(
+          new Entry.Clocked(own, TimeSpan.at(timeNs).widened(Math.min(errorNs, DAY_NS))));
     }
   }
 

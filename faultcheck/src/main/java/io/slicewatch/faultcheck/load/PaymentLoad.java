@@ -188,7 +188,8 @@ final class PaymentLoad {
     open.add(new Open(hold, ending, System.nanoTime() + delayMs * MILLISECOND));
   }
 
-  private Sent hold(RecordedSource source, String account, boolean lose) throws InterruptedException {
+  private Sent hold(RecordedSource source, String account, boolean lose)
+      throws InterruptedException {
     String key = name + "-h" + holds++;
     Event event = source.event(Types.HOLD).set("account", account).set("hold", key);
     TimeSpan time = emit(source, event, lastTag, lose);

@@ -57,7 +57,8 @@ final class RetriedPosts {
     while (true) {
       List<String> nodes = run.api.nodes();
       String node = choice == Choice.STICKY ? nodes.get(turn % nodes.size()) : run.api.anyNode();
-      ClusterApi.Answer answer = run.api.send(node, "POST", path, String.join("\n", lines), headers);
+      ClusterApi.Answer answer =
+          run.api.send(node, "POST", path, String.join("\n", lines), headers);
       long retryAfterSeconds = answer.headers().firstValueAsLong("Retry-After").orElse(-1);
       run.history.add(
           new Entry.Posted(

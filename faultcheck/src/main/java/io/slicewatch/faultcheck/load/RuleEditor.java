@@ -21,7 +21,8 @@ final class RuleEditor {
   private RuleEditor() {}
 
   /** Applies one text of the rules, and returns when it took effect. Only a revision has a past. */
-  static long apply(ClusterApi api, int edition, int revision) throws IOException, InterruptedException {
+  static long apply(ClusterApi api, int edition, int revision)
+      throws IOException, InterruptedException {
     return apply(api, FILE, text(edition, revision), revision == 1);
   }
 

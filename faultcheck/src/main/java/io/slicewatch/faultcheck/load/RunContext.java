@@ -46,7 +46,8 @@ final class RunContext {
 
   RecordedSource connect(String name, UnaryOperator<EmitterBuilder> settings) {
     EmitterBuilder builder = api.emitter(name(name));
-    RecordedSource source = new RecordedSource(name(name), settings.apply(builder).connect(), history);
+    RecordedSource source =
+        new RecordedSource(name(name), settings.apply(builder).connect(), history);
     open.add(source);
     return source;
   }

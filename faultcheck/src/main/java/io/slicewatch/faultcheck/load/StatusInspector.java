@@ -51,7 +51,8 @@ final class StatusInspector {
     for (JsonNode rule : status.path("rules")) {
       if (rule.path("name").asString().equals("settled")) {
         long lagMs = rule.path("lag_ms").asLong(0);
-        run.history.add(new Entry.Lagged(System.currentTimeMillis(), lagMs, !ClusterApi.isWell(status)));
+        run.history.add(
+            new Entry.Lagged(System.currentTimeMillis(), lagMs, !ClusterApi.isWell(status)));
       }
     }
   }

@@ -66,7 +66,8 @@ final class Straggler {
     run.close(answerer);
   }
 
-  private static void catchUp(RunContext run, RecordedSource answerer, Queue<Answer> answers, long nowNs)
+  private static void catchUp(
+      RunContext run, RecordedSource answerer, Queue<Answer> answers, long nowNs)
       throws InterruptedException {
     while (!answers.isEmpty() && answers.element().timeNs() <= nowNs) {
       Answer answer = answers.remove();

@@ -79,7 +79,9 @@ public final class ClusterUnderTest implements AutoCloseable {
     network = partitions ? new NetworkNamespaces(MOST_NODES) : null;
     if (partitions) {
       String hosts =
-          IntStream.range(0, MOST_NODES).mapToObj(NetworkNamespaces::host).collect(Collectors.joining(","));
+          IntStream.range(0, MOST_NODES)
+              .mapToObj(NetworkNamespaces::host)
+              .collect(Collectors.joining(","));
       Commands.run(
           command.toString(), "credentials", "create", folder + "/secrets", "--host", hosts);
     }
@@ -310,7 +312,8 @@ public final class ClusterUnderTest implements AutoCloseable {
     await(
         "not well",
         status ->
-            ClusterApi.isWell(status) && members.keySet().stream().allMatch(node -> isUp(status, node)));
+            ClusterApi.isWell(status)
+                && members.keySet().stream().allMatch(node -> isUp(status, node)));
   }
 
   /** Waits until three statuses in a row pass a test. */
@@ -390,7 +393,9 @@ public final class ClusterUnderTest implements AutoCloseable {
   }
 
   String address(int node) {
-    return (network == null ? "127.0.0.1" : NetworkNamespaces.host(node)) + ":" + (firstPort + node);
+    return (network == null ? "127.0.0.1" : NetworkNamespaces.host(node))
+        + ":"
+        + (firstPort + node);
   }
 
   Path log(int node) {

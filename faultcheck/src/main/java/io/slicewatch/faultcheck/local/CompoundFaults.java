@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Faults that strike while the cluster is getting over another. {@link FaultKind} describes each. */
+/**
+ * Faults that strike while the cluster is getting over another. {@link FaultKind} describes each.
+ */
 final class CompoundFaults {
   private static final int CHAOS_STEPS = 24;
 

@@ -44,7 +44,8 @@ public final class FaultInjector {
     long endNs = System.nanoTime() + length.toNanos();
     Thread.sleep(random.nextLong(3000, 5000));
     for (int done = 0;
-        !faultKinds.isEmpty() && (System.nanoTime() - endNs < 0 || (whole && done < faultKinds.size()));
+        !faultKinds.isEmpty()
+            && (System.nanoTime() - endNs < 0 || (whole && done < faultKinds.size()));
         done++) {
       if (deck.isEmpty()) {
         deck.addAll(faultKinds);

@@ -93,7 +93,8 @@ final class LinkFaults {
     }
   }
 
-  private static void cutOffClients(ActiveFault strike, List<Integer> nodes, FaultKind.Action untilHealed)
+  private static void cutOffClients(
+      ActiveFault strike, List<Integer> nodes, FaultKind.Action untilHealed)
       throws IOException, InterruptedException {
     strike.cluster.api().setOutOfReach(true);
     // A source that has just started gets time to be heard.

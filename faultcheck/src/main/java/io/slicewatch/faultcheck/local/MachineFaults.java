@@ -177,7 +177,11 @@ final class MachineFaults {
   }
 
   private static void with(
-      ActiveFault strike, List<Integer> nodes, Setting setting, long amount, FaultKind.Action meanwhile)
+      ActiveFault strike,
+      List<Integer> nodes,
+      Setting setting,
+      long amount,
+      FaultKind.Action meanwhile)
       throws IOException, InterruptedException {
     nodes.forEach(node -> strike.cluster.shim().add(node, setting, amount));
     meanwhile.run(strike);

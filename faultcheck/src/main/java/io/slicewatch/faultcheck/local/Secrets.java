@@ -35,7 +35,8 @@ final class Secrets {
     }
   }
 
-  private static String statuses(ClusterUnderTest cluster, String token) throws InterruptedException {
+  private static String statuses(ClusterUnderTest cluster, String token)
+      throws InterruptedException {
     ClusterApi api = cluster.api();
     return api.insist("GET", "/v1/verdicts?from=end", "", "Authorization", "Bearer " + token)
             .status()

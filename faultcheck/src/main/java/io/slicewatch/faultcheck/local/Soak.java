@@ -71,12 +71,16 @@ public final class Soak {
     return failed.isEmpty();
   }
 
-  private boolean play(RecordedWorkload workload, Path file) throws IOException, InterruptedException {
+  private boolean play(RecordedWorkload workload, Path file)
+      throws IOException, InterruptedException {
     try (History history = new History(file)) {
       new HistoryRecorder(cluster.api(), history, workload)
           .record(() -> {
             injector.run(
-                faultKinds, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), false, history);
+                faultKinds,
+                workload.length().minus(RECOVERY).minusSeconds(SAMPLES),
+                false,
+                history);
             calm();
           });
       injector.requireHealth(history);

@@ -51,14 +51,17 @@ class HistoryCheckerTest {
     story.entries.add(new Entry.Closed("r-straggler", 2000, 800, 1200, "WITH_GAPS"));
     story.sent("ask", "", "r-within", 0, 55_000);
     story.massLoss("answered", 1200, 55_500, 60_000);
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.NO_LOST_ALERT);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.NO_LOST_ALERT);
     story.doubt("suspect", "answered", "r-within", 56_000, "late");
     assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
 
     story.massLoss("answered", 1201, 55_500, 60_000);
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.DROPS_ARE_REPORTED);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.DROPS_ARE_REPORTED);
     story.massLoss("answered", 1200, 56_001, 60_000);
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.NO_LOST_ALERT);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.NO_LOST_ALERT);
   }
 
   /** The rule's past ends at 4,500 ms, and an event's bound there is 50 ms and a little drift. */
@@ -90,7 +93,8 @@ class HistoryCheckerTest {
     Story story = new Story();
     story.violation("ship", "shipped", "r-delayed", "not shipped", 6500);
     story.entries.add(new Entry.ClientsCutOff(8001, 9000));
-    assertThat(HistoryChecker.check(story.history()).broken()).contains(Promise.DELAYS_BLAME_NOBODY);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .contains(Promise.DELAYS_BLAME_NOBODY);
     story.entries.add(new Entry.ClientsCutOff(3000, 7000));
     assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
   }
@@ -100,7 +104,8 @@ class HistoryCheckerTest {
     Story story = withFirstShipment();
     story.doubt("x", "shipped", "r-first", 600, "late");
     story.doubt("y", "shipped", "", 0, "late");
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.NO_NEEDLESS_DOUBT);
     story.entries.add(new Entry.Fault("kill", 550, 700, false));
     assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
   }
@@ -116,7 +121,8 @@ class HistoryCheckerTest {
     Story story = withFirstShipment();
     story.entries.add(new Entry.Fault("kill", 550, 700, false));
     story.doubt("x", rule, key, timeMs, cause);
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.NO_NEEDLESS_DOUBT);
   }
 
   private static Story withFirstShipment() {
@@ -131,7 +137,8 @@ class HistoryCheckerTest {
     Story story = new Story();
     story.doubt("x", "quoted", "", 8000, "clock");
     story.entries.add(new Entry.Suspended(1000, 6000));
-    assertThat(HistoryChecker.check(story.history()).broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+    assertThat(HistoryChecker.check(story.history()).broken())
+        .containsExactly(Promise.NO_NEEDLESS_DOUBT);
     story.entries.add(new Entry.Suspended(8000, 9000));
     assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
   }

@@ -131,8 +131,7 @@ class PartitionTest implements Nodes {
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
-    RecordReader reader =
-        new RecordReader(new TopicFormat(List.of(), false, false, null, 0), null);
+    RecordReader reader = new RecordReader(new TopicFormat(List.of(), false, false, null, 0), null);
     Partition.Reading reading = new Partition.Reading(reader, new RecentIds(0), producers);
     return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE, reading);
   }

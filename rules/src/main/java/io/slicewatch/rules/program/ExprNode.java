@@ -91,7 +91,8 @@ final class ExprNode {
       case Expr.Time _ -> new ExprNode(Op.TIME, type, 0);
       case Expr.InForce edit -> new ExprNode(Op.IN_FORCE, type, edit.fromNs());
       case Expr.FieldRef field ->
-          new ExprNode(fieldOp(type), type, (long) RoutedType.FIELD_CELLS * event.indexOf(field.name()));
+          new ExprNode(
+              fieldOp(type), type, (long) RoutedType.FIELD_CELLS * event.indexOf(field.name()));
       case Expr.Not not -> {
         ExprNode node = new ExprNode(Op.NOT, type, 0);
         node.left = compile(not.operand(), event);

@@ -85,7 +85,11 @@ public final class Route {
 
   /** Makes an input. */
   Route(
-      RuleVersion rule, RoutedType type, @Nullable RoutedType joinedType, long fromNs, long untilNs) {
+      RuleVersion rule,
+      RoutedType type,
+      @Nullable RoutedType joinedType,
+      long fromNs,
+      long untilNs) {
     this.rule = rule;
     this.trigger = -1;
     this.type = type;

@@ -105,11 +105,11 @@ final class Splicer {
   }
 
   /**
-   * Makes a rule that has been replaced forget the instances that it {@linkplain HandoverSteps hands
-   * over}, and follow those that linger.
+   * Makes a rule that has been replaced forget the instances that it {@linkplain HandoverSteps
+   * hands over}, and follow those that linger.
    *
-   * @param last the last of the texts that were joined into the rule, with any {@link LingeringStates}
-   *     states
+   * @param last the last of the texts that were joined into the rule, with any {@link
+   *     LingeringStates} states
    * @param handovers by the time from which each holds
    */
   static Rule replaced(Rule rule, Rule last, NavigableMap<Long, HandoverSteps> handovers) {

@@ -21,7 +21,9 @@ public final class Timer {
   private Timer(State state) {
     this.durationNs = state.deadline() instanceof Deadline.After after ? after.durationNs() : 0;
     this.computed =
-        state.deadline() instanceof Deadline.At at ? ExprNode.compile(at.timeNs(), NO_FIELDS) : null;
+        state.deadline() instanceof Deadline.At at
+            ? ExprNode.compile(at.timeNs(), NO_FIELDS)
+            : null;
     this.lines = new Line[state.after().size()];
   }
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param isAmount whether that is shared among all the events that race
  * @param unit what the value must be a multiple of
  */
-record ValueLimit(ExprNode value, double size, boolean isAmount, long unit, @Nullable ValueLimit next) {
+record ValueLimit(
+    ExprNode value, double size, boolean isAmount, long unit, @Nullable ValueLimit next) {
   /** Whether the step that a frame has just taken passes this limit or a later one. */
   boolean isPassed(Frame frame, long racers) {
     boolean isPassed = false;

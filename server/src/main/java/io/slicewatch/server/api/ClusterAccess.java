@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a route asks the cluster's actors. Its calls block, and fail with a 503. */
 public final class ClusterAccess {
-  private static final Duration AGENT_PATIENCE = Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS + 2);
+  private static final Duration AGENT_PATIENCE =
+      Duration.ofSeconds(OperatorRequest.PATIENCE_SECONDS + 2);
   private static final Duration VIEW_PATIENCE = Duration.ofSeconds(5);
   private static final Duration PRIMARY_PATIENCE = Duration.ofSeconds(8);
   private static final int MAX_NODES_NAMED = 8;

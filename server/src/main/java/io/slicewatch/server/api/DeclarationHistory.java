@@ -4,9 +4,9 @@ import static java.util.Comparator.comparingInt;
 
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.traces.TypeReading;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;

@@ -85,7 +85,8 @@ final class EventRoutes {
   }
 
   List<HttpRoute> routes() {
-    return List.of(new HttpRoute("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
+    return List.of(
+        new HttpRoute("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
   }
 
   private Answer post(Call call) {

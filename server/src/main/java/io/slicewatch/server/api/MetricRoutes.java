@@ -155,7 +155,11 @@ final class MetricRoutes {
     for (LaneStatus lane : lanes) {
       for (LaneStatus.Pressure cause : EnumSet.complementOf(EnumSet.of(LaneStatus.Pressure.NONE))) {
         pressure.add(
-            lane.pressure() == cause ? 1 : 0, "lane", "" + lane.lane(), "cause", AnswerText.of(cause));
+            lane.pressure() == cause ? 1 : 0,
+            "lane",
+            "" + lane.lane(),
+            "cause",
+            AnswerText.of(cause));
       }
       for (LaneStatus.State state : EnumSet.complementOf(EnumSet.of(LaneStatus.State.ON_TIME))) {
         sources.add(

@@ -50,7 +50,8 @@ final class MuteRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.team("/v1/rules/mute", this::start), HttpRoute.team("/v1/rules/unmute", this::end));
+        HttpRoute.team("/v1/rules/mute", this::start),
+        HttpRoute.team("/v1/rules/unmute", this::end));
   }
 
   static Stream<Shown> lasting(Settings settings, long nowNs) {
@@ -58,7 +59,11 @@ final class MuteRoutes {
         .filter(mute -> mute.untilNs() > nowNs)
         .map(mute ->
             new Shown(
-                mute.rule(), mute.key(), AnswerText.time(mute.untilNs()), mute.by(), mute.reason()));
+                mute.rule(),
+                mute.key(),
+                AnswerText.time(mute.untilNs()),
+                mute.by(),
+                mute.reason()));
   }
 
   private Answer start(Call call) {
@@ -139,7 +144,8 @@ final class MuteRoutes {
     int left = own.size();
     for (Mute mute : own) {
       if (mute.untilNs() <= nowNs - (left < MOST_A_TEAM ? KEPT_AFTER_ITS_END.toNanos() : 0)) {
-        cluster.control(new OperatorRequest.SetValue(mute.settingsKey(), null), OperatorReply.Done.class);
+        cluster.control(
+            new OperatorRequest.SetValue(mute.settingsKey(), null), OperatorReply.Done.class);
         left--;
       }
     }

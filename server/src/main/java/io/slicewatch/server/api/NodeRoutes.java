@@ -48,7 +48,8 @@ final class NodeRoutes {
         HttpRoute.read(
             "/v1/nodes/can-stop",
             call -> canStop((int) call.number("node", cluster.node(), Integer.MAX_VALUE))),
-        HttpRoute.admin("/v1/upgrade/finalize", _ -> carryOut(new OperatorRequest.FinalizeUpgrade())),
+        HttpRoute.admin(
+            "/v1/upgrade/finalize", _ -> carryOut(new OperatorRequest.FinalizeUpgrade())),
         HttpRoute.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
         HttpRoute.admin("/v1/nodes/give-up", call -> giveUp(call.json(Gone.class))),
         HttpRoute.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
@@ -78,7 +79,8 @@ final class NodeRoutes {
         new OperatorRequest.Join(
             endpoint, Call.required(join.machine(), "machine"), join.cores(), join.memoryBytes());
     OperatorReply.Joined joined = cluster.control(request, OperatorReply.Joined.class);
-    return Answer.json(new Joined(AnswerText.hex(joined.clusterId()), joined.node(), joined.seeds()));
+    return Answer.json(
+        new Joined(AnswerText.hex(joined.clusterId()), joined.node(), joined.seeds()));
   }
 
   private Answer drain(Drain drain) {
@@ -117,7 +119,8 @@ final class NodeRoutes {
 
   private Answer vouch(Vouch vouch) {
     refuseBesideOtherRelease();
-    return carryOut(new OperatorRequest.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
+    return carryOut(
+        new OperatorRequest.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
   }
 
   /** These would take running nodes for lost. */

@@ -55,7 +55,8 @@ final class RuleListRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/rules/list", this::list), HttpRoute.read("/v1/rules/history", this::history));
+        HttpRoute.read("/v1/rules/list", this::list),
+        HttpRoute.read("/v1/rules/history", this::history));
   }
 
   private Answer list(Call call) {

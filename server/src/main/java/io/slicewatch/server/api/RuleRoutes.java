@@ -106,7 +106,9 @@ final class RuleRoutes {
       }
     }
     return Answer.json(
-        cluster.control(new OperatorRequest.SuspendRules(names, resume, scope.author()), OperatorReply.Done.class));
+        cluster.control(
+            new OperatorRequest.SuspendRules(names, resume, scope.author()),
+            OperatorReply.Done.class));
   }
 
   private OperatorRequest.ApplyRules requestFor(Apply apply, TeamScope scope) {
@@ -138,7 +140,8 @@ final class RuleRoutes {
   private Answer apply(Call call) {
     Apply apply = call.json(Apply.class);
     TeamScope scope = TeamScope.toChange(call, cluster);
-    OperatorReply.Applied applied = cluster.control(requestFor(apply, scope), OperatorReply.Applied.class);
+    OperatorReply.Applied applied =
+        cluster.control(requestFor(apply, scope), OperatorReply.Applied.class);
     List<Outcome> outcomes =
         applied.rules().stream()
             .filter(rule -> scope.includes(rule.rule()))

@@ -125,7 +125,8 @@ record RuleView(
         StatusReport.sum(byState.values(), Long::longValue),
         byState,
         byAge,
-        AnswerText.lagMs(nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
+        AnswerText.lagMs(
+            nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
         Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),
         parts.stream()
             .min(Comparator.comparingLong(ShardStatus.RuleStatus::cutNs))

@@ -91,7 +91,10 @@ record Survey(
   private record Question(Address to, CompletableFuture<Message> reply) {}
 
   private static Survey collect(
-      OperatorReply.NodeView view, ClusterMap map, ClusterAccess cluster, List<Question> questions) {
+      OperatorReply.NodeView view,
+      ClusterMap map,
+      ClusterAccess cluster,
+      List<Question> questions) {
     ControllerStatus controller = null;
     VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();

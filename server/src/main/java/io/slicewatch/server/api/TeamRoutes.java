@@ -143,7 +143,8 @@ final class TeamRoutes {
           quotas.put(quotaNamed(word), limit);
         });
     cluster.control(
-        new OperatorRequest.SetValue(TeamSettings.key(name), new TeamSettings(name, quotas).value()),
+        new OperatorRequest.SetValue(
+            TeamSettings.key(name), new TeamSettings(name, quotas).value()),
         OperatorReply.Done.class);
     return Answer.json(
         Map.of("message", (old == null ? "Added" : "Updated") + " team " + name + "."));
@@ -167,7 +168,8 @@ final class TeamRoutes {
       throw HttpFailure.badRequest(
           "remove the rule files and the destinations of team " + name + " first");
     }
-    cluster.control(new OperatorRequest.SetValue(TeamSettings.key(name), null), OperatorReply.Done.class);
+    cluster.control(
+        new OperatorRequest.SetValue(TeamSettings.key(name), null), OperatorReply.Done.class);
     return Answer.json(
         Map.of(
             "message", "Removed team " + name + ". Its tokens can read until they are revoked."));

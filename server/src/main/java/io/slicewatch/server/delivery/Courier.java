@@ -109,7 +109,8 @@ final class Courier implements Runnable {
     missingUpTo = 0;
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
-    DeliveryBacklog backlog = new DeliveryBacklog(destination.subject(), settled, SHARE_BYTES, this::lost);
+    DeliveryBacklog backlog =
+        new DeliveryBacklog(destination.subject(), settled, SHARE_BYTES, this::lost);
     Pacing pacing = new Pacing(backlog);
     long remindedNanos = System.nanoTime();
     gather(backlog, receiver);
@@ -193,7 +194,8 @@ final class Courier implements Runnable {
   }
 
   /** Tells whether any of a batch's verdicts is for this destination. */
-  private boolean take(byte[] bytes, VerdictMessage.Page page, DeliveryBacklog backlog, Receiver receiver) {
+  private boolean take(
+      byte[] bytes, VerdictMessage.Page page, DeliveryBacklog backlog, Receiver receiver) {
     boolean any = false;
     try {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {

@@ -141,7 +141,8 @@ public final class DestinationRoutes {
     if (!scope.team().isEmpty()) {
       checkQuota(scope, name, stored);
     }
-    cluster.control(new OperatorRequest.SetValue(Destination.key(name), stored), OperatorReply.Done.class);
+    cluster.control(
+        new OperatorRequest.SetValue(Destination.key(name), stored), OperatorReply.Done.class);
     return Answer.json(
         Map.of(
             "message",
@@ -168,7 +169,8 @@ public final class DestinationRoutes {
   private Answer remove(Remove remove, TeamScope scope) {
     String name = scope.own(Call.required(remove.name(), "name"));
     require(find(name).isPresent(), "there is no destination named " + name);
-    cluster.control(new OperatorRequest.SetValue(Destination.key(name), null), OperatorReply.Done.class);
+    cluster.control(
+        new OperatorRequest.SetValue(Destination.key(name), null), OperatorReply.Done.class);
     log.put(Destination.key(name), null);
     log.put(StoredAlerts.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));

@@ -27,7 +27,8 @@ public record HttpRoute(
   private static final Set<String> MONITORING_PATHS = Set.of("/metrics", "/healthz", "/readyz");
 
   /** Health, the console's files and the receipts of events are small, and need no reservation. */
-  public HttpRoute(String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
+  public HttpRoute(
+      String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
     this(method, path, role, maxBodyBytes, handler, role == null || role == Role.EMIT);
   }
 

@@ -7,9 +7,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.AccessToken;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -89,7 +89,9 @@ public final class HttpService {
                 new HttpFailure(
                     405,
                     "this path takes "
-                        + atPath.stream().map(HttpRoute::method).collect(Collectors.joining(" or "))));
+                        + atPath.stream()
+                            .map(HttpRoute::method)
+                            .collect(Collectors.joining(" or "))));
     checkToken(request.headers(), route.role());
     if (guard == null && !route.isForEveryLocalUser() && !isTrustedUser.getAsBoolean()) {
       throw new HttpFailure(

@@ -71,7 +71,10 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
    * @param received where its pipeline puts what it reads
    */
   static void takeOver(
-      EpollSocketChannel channel, Listening listening, @Nullable AccessToken token, ByteBuf received) {
+      EpollSocketChannel channel,
+      Listening listening,
+      @Nullable AccessToken token,
+      ByteBuf received) {
     Sockets.when(
         channel.deregister(),
         _ -> {

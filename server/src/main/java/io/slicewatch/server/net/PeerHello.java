@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint the sender's, for a receiver that has not heard of it yet
  */
 record PeerHello(
-    long clusterId, long branch, long folder, int from, int to, TrafficKind traffic, String endpoint) {
+    long clusterId,
+    long branch,
+    long folder,
+    int from,
+    int to,
+    TrafficKind traffic,
+    String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535705;
 

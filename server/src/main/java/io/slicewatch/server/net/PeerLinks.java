@@ -352,7 +352,8 @@ public final class PeerLinks implements AutoCloseable {
    */
   public List<Integer> refusers() {
     return outgoing.entrySet().stream()
-        .filter(link -> link.getKey().traffic() == TrafficKind.CONTROL && link.getValue().isRefused())
+        .filter(
+            link -> link.getKey().traffic() == TrafficKind.CONTROL && link.getValue().isRefused())
         .map(link -> link.getKey().node())
         .filter(node -> node >= 0)
         .sorted()

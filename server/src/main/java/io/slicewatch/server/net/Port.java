@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class Port implements AutoCloseable {
   /** Who takes the connections. {@code guard} is null on a node that is not secured. */
   public record Services(
-      PeerLinks peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
+      PeerLinks peers,
+      Listeners listeners,
+      Consumer<ChannelPipeline> http,
+      @Nullable Guard guard) {}
 
   private static final int BACKLOG = 16_384;
 

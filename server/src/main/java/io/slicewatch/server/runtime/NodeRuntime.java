@@ -86,7 +86,8 @@ public final class NodeRuntime implements AutoCloseable {
     }
     if (!closed) {
       ActorContext context =
-          new ActorContext(this, address, actorThreads.acquire(address, peers.firstDataLoop()), factory);
+          new ActorContext(
+              this, address, actorThreads.acquire(address, peers.firstDataLoop()), factory);
       actors.put(address, context);
       context.start();
     }

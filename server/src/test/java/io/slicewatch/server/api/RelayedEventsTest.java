@@ -76,7 +76,8 @@ class RelayedEventsTest {
 
   @Test
   void aBadRecordIsAGapAtItsOwnTimeIfThatCanBeRead() {
-    String json = "{\"event\":\"New\",\"id\":null,\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
+    String json =
+        "{\"event\":\"New\",\"id\":null,\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
     Post post = read(List.of(), List.of(new RelayBatch.Entry(at(10), json.getBytes(UTF_8))));
 
     assertThat(relayOf(post).losses())
@@ -86,7 +87,8 @@ class RelayedEventsTest {
 
   @Test
   void andOtherwiseSinceTheLastPromiseUnlessOtherRecordsShowThatTimestampsAreRight() {
-    String json = "{\"event\":\"New\",\"id\":\"a\",\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
+    String json =
+        "{\"event\":\"New\",\"id\":\"a\",\"time\":\"%s\"}".formatted(AnswerText.time(at(30)));
     RelayBatch.Entry misstamped = new RelayBatch.Entry(at(10), json.getBytes(UTF_8));
 
     for (List<RelayBatch.Entry> records :

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

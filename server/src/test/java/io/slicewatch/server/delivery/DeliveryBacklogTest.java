@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryBacklogTest {
   private final List<Notification.Loss> losses = new ArrayList<>();
-  private final DeliveryBacklog backlog = new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
+  private final DeliveryBacklog backlog =
+      new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
   private final List<Integer> spelt = new ArrayList<>();
   private long counted;
 

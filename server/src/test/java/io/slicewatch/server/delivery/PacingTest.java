@@ -22,7 +22,8 @@ class PacingTest {
   private static final int OK = 200;
 
   private final List<Notification.Loss> losses = new ArrayList<>();
-  private final DeliveryBacklog backlog = new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
+  private final DeliveryBacklog backlog =
+      new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
   private final Pacing pacing = new Pacing(backlog);
   private final Map<Integer, Long> delayNs = new HashMap<>();
   private @Nullable Notification next;

@@ -74,7 +74,8 @@ public final class Operator {
       cluster.start(admitted.get().id(), endpoint);
     } else {
       long memoryBytes = cluster.shape().memoryBytes();
-      request(new OperatorRequest.Join(endpoint, cluster.machineOf(endpoint), 2, memoryBytes), _ -> {});
+      request(
+          new OperatorRequest.Join(endpoint, cluster.machineOf(endpoint), 2, memoryBytes), _ -> {});
       world.schedule(SECONDS.toNanos(1), () -> join(endpoint));
     }
   }

@@ -41,7 +41,8 @@ public final class SimulatedCluster {
   }
 
   /** Founds a cluster whose nodes are dealt round so many zones, or name none. */
-  public SimulatedCluster(SimulatedWorld world, Shape shape, Map<String, String> ruleFiles, int zones) {
+  public SimulatedCluster(
+      SimulatedWorld world, Shape shape, Map<String, String> ruleFiles, int zones) {
     this.zones = zones;
     this.world = world;
     this.shape = shape;

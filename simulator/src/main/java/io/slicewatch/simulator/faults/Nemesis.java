@@ -184,7 +184,8 @@ public final class Nemesis {
       case SPLIT_SHARD, MERGE_SHARDS, MOVE_SHARD, MOVE_LOG, ADD_LANE ->
           request(
               fault,
-              new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
+              new OperatorRequest.Shuffle(
+                  OperatorRequest.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
       case MOVE_SOURCES -> moveSources();
       case RULE_CHANGE -> changeRules();
       case PARTITION_WITH_CLIENTS -> {

@@ -79,7 +79,8 @@ final class PostingClient implements Client {
   /**
    * @param neighbour it has the same event types, and takes the time from it
    */
-  PostingClient(SimulatedCluster cluster, String name, Style style, Client neighbour, TenantHistory history) {
+  PostingClient(
+      SimulatedCluster cluster, String name, Style style, Client neighbour, TenantHistory history) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.random = world.newRandom();

@@ -147,7 +147,8 @@ public final class Tenant {
       for (int i = random.nextInt(3); i > 0; i--) {
         PostingClient.Style style =
             inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : PostingClient.Style.OWN_TIMES;
-        clients.add(new PostingClient(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
+        clients.add(
+            new PostingClient(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
         keepSending(cluster.world(), clients.getLast());
       }
     }

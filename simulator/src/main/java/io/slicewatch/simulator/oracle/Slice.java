@@ -75,7 +75,8 @@ final class Slice {
     long reachNs = 0;
     for (List<TrueEvent> group : groups) {
       if (RaceOracle.earliestNs(group) <= stepNs + reachNs) {
-        reachNs = Math.max(reachNs, 2 * (RaceOracle.latestNs(group) - RaceOracle.earliestNs(group)));
+        reachNs =
+            Math.max(reachNs, 2 * (RaceOracle.latestNs(group) - RaceOracle.earliestNs(group)));
       }
     }
     if (!inTrueTime) {

@@ -117,7 +117,8 @@ class ConsensusTest {
       List.of(0, 1).forEach(rig::boot);
       rig.run(5);
 
-      assertThat(rig.ask(0, new OperatorRequest.Vouch(2))).isInstanceOf(OperatorReply.Refused.class);
+      assertThat(rig.ask(0, new OperatorRequest.Vouch(2)))
+          .isInstanceOf(OperatorReply.Refused.class);
       assertThat(rig.ask(0, new OperatorRequest.Vouch(0))).isInstanceOf(OperatorReply.Done.class);
       assertThat(rig.ask(0, new OperatorRequest.Vouch(1))).isInstanceOf(OperatorReply.Done.class);
       rig.set(0, "after");

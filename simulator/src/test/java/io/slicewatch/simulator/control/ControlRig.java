@@ -103,7 +103,8 @@ final class ControlRig implements AutoCloseable {
   /** Adds a node on a machine, through a member, and returns its ID. */
   int join(int through, String machine) {
     Member next = member(configs.size(), machine);
-    OperatorRequest join = new OperatorRequest.Join(next.endpoint(), machine, next.cores(), next.memoryBytes());
+    OperatorRequest join =
+        new OperatorRequest.Join(next.endpoint(), machine, next.cores(), next.memoryBytes());
     OperatorReply.Joined joined = (OperatorReply.Joined) ask(through, join);
     assertThat(joined.node()).isEqualTo(next.id());
     NodeConfig config = new NodeConfig(CLUSTER_ID, next, joined.seeds(), null);
@@ -197,7 +198,8 @@ final class ControlRig implements AutoCloseable {
 
   /** Commits a value, which must succeed. */
   void set(int node, String key) {
-    assertThat(ask(node, new OperatorRequest.SetValue(key, "set"))).isInstanceOf(OperatorReply.Done.class);
+    assertThat(ask(node, new OperatorRequest.SetValue(key, "set")))
+        .isInstanceOf(OperatorReply.Done.class);
   }
 
   @Override

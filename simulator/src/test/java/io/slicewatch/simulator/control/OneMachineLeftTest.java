@@ -13,7 +13,8 @@ class OneMachineLeftTest {
     try (ControlRig rig = ControlRig.started(1, 3, 2)) {
       rig.run(10);
 
-      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false)))
+          .isInstanceOf(OperatorReply.Done.class);
 
       rig.await("node 1 has left", 300, () -> rig.map(0).member(1) == null);
     }
@@ -26,7 +27,8 @@ class OneMachineLeftTest {
       rig.host(1).losePower();
       rig.run(30);
 
-      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(1, false)))
+          .isInstanceOf(OperatorReply.Done.class);
 
       rig.await("every log is open on running nodes", 300, rig::allReady);
     }

@@ -148,7 +148,8 @@ class PartedHistoriesTest {
       rig.host(0).losePower();
       rig.restartWith(1, backup);
       rig.run(5);
-      assertThat(rig.ask(2, new OperatorRequest.Vouch(1, true))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(2, new OperatorRequest.Vouch(1, true)))
+          .isInstanceOf(OperatorReply.Done.class);
       rig.run(10);
 
       rig.boot(0);
@@ -328,7 +329,8 @@ class PartedHistoriesTest {
     List.of("m3", "m4", "m5").forEach(machine -> rig.join(1, machine));
     rig.run(5);
     for (int old : List.of(1, 2)) {
-      assertThat(rig.ask(3, new OperatorRequest.Drain(old, false))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(3, new OperatorRequest.Drain(old, false)))
+          .isInstanceOf(OperatorReply.Done.class);
       rig.await("a drain", 90, () -> rig.map(3).member(old) == null);
       rig.host(old).losePower();
     }

@@ -40,7 +40,8 @@ class RuleChangesTest {
           false);
       List<Change> before = rig.map(1).changes();
 
-      OperatorReply.Refused refused = (OperatorReply.Refused) apply(rig, EVENTS + rule("kept", "c", 1), false);
+      OperatorReply.Refused refused =
+          (OperatorReply.Refused) apply(rig, EVENTS + rule("kept", "c", 1), false);
       assertThat(refused.retry()).isFalse();
       assertThat(refused.message()).contains("all.rules:2");
 
@@ -170,9 +171,11 @@ class RuleChangesTest {
   void aReplacedVersionWithNoInstancesIsRetiredAndARepeatedApplyStillNamesTheEdit() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       apply(rig, EVENTS + rule("r", "a", 1), false);
-      OperatorReply.Applied first = (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
+      OperatorReply.Applied first =
+          (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       rig.run(40);
-      OperatorReply.Applied repeat = (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
+      OperatorReply.Applied repeat =
+          (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       assertThat(repeat.change()).isEqualTo(first.change());
       assertThat(repeat.effectiveNs()).isEqualTo(first.effectiveNs());
       List<RuleVersion> versions = new Programs().latest(rig.map(0)).rulesNamed("r");

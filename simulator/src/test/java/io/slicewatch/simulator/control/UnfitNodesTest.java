@@ -68,7 +68,8 @@ class UnfitNodesTest {
       rig.run(20);
       strike(rig.host(2).disk(), Fault.NO_ROOM_FOR_CHECKPOINTS);
 
-      assertThat(rig.ask(0, new OperatorRequest.Drain(3, false))).isInstanceOf(OperatorReply.Done.class);
+      assertThat(rig.ask(0, new OperatorRequest.Drain(3, false)))
+          .isInstanceOf(OperatorReply.Done.class);
 
       rig.await(
           "both are empty", 90, () -> rig.map(0).member(3) == null && holdsNothing(rig.map(0), 2));

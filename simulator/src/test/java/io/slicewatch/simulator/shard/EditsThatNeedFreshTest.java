@@ -74,11 +74,15 @@ class EditsThatNeedFreshTest {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
 
-      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, false, false)).orElseThrow())
+      assertThat(
+              rig.operator
+                  .await(new OperatorRequest.ApplyRules(slower, false, false))
+                  .orElseThrow())
           .isInstanceOfSatisfying(
               OperatorReply.Refused.class,
               refused -> assertThat(refused.message()).contains("repeating timer", "--fresh"));
-      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, true, false)).orElseThrow())
+      assertThat(
+              rig.operator.await(new OperatorRequest.ApplyRules(slower, true, false)).orElseThrow())
           .isInstanceOf(OperatorReply.Applied.class);
       rig.run(5);
       int told = rig.subscriber.verdicts().size();

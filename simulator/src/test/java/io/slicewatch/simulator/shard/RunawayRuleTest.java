@@ -97,7 +97,8 @@ class RunawayRuleTest {
   void itsRemovalStopsItWhereItIsWithOneGapFromEveryCopy() {
     rig.run(120);
 
-    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", SOUND), false, false)))
+    assertThat(
+            rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", SOUND), false, false)))
         .get()
         .isInstanceOf(OperatorReply.Applied.class);
     rig.run(6);

@@ -37,7 +37,8 @@ class SameFileNameTest {
     assertRefused(
         apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
     assertRefused(
-        ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), false, true)), "rules remove all");
+        ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), false, true)),
+        "rules remove all");
     rig.run(35);
 
     assertThat(rig.violated("settled", "id")).containsExactly("h");
@@ -65,7 +66,10 @@ class SameFileNameTest {
   void pruningReplacesItAllTheSame() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertThat(ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), List.of(), true, false, false)))
+    assertThat(
+            ask(
+                new OperatorRequest.ApplyRules(
+                    Map.of("all", SECOND), List.of(), true, false, false)))
         .isInstanceOf(OperatorReply.Applied.class);
   }
 
@@ -73,7 +77,8 @@ class SameFileNameTest {
   void rulesMayMoveToAnotherFileAndAnEditMayDropOne() {
     bank.emit("hold", Map.of("id", "h"));
 
-    assertThat(apply(Map.of("all", SECOND, "bank", FIRST))).isInstanceOf(OperatorReply.Applied.class);
+    assertThat(apply(Map.of("all", SECOND, "bank", FIRST)))
+        .isInstanceOf(OperatorReply.Applied.class);
     String other = "event ask(id: key) rule asked per id { expect ask at most once }";
     assertThat(apply(Map.of("bank", FIRST + other))).isInstanceOf(OperatorReply.Applied.class);
     assertThat(apply(Map.of("bank", other))).isInstanceOf(OperatorReply.Applied.class);

@@ -61,10 +61,12 @@ class SuspendedRuleTest {
 
   @Test
   void itsPastIsAGapOnceItIsResumed() {
-    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), false))).isPresent();
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), false)))
+        .isPresent();
     shop.emit("open", Map.of("id", "a"));
     rig.run(2);
-    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), true))).isPresent();
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(List.of("once"), true)))
+        .isPresent();
     rig.run(5);
 
     assertThat(rig.inconclusive())
@@ -91,7 +93,8 @@ class SuspendedRuleTest {
   }
 
   private void apply(String text) {
-    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", text), false, false)))
+    assertThat(
+            rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", text), false, false)))
         .get()
         .isInstanceOf(OperatorReply.Applied.class);
   }

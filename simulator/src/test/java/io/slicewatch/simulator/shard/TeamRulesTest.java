@@ -123,7 +123,8 @@ class TeamRulesTest {
   @ValueSource(strings = {"instances=150", "steps=15"})
   void aTeamThatStaysOverItsQuotaLosesOnlyItsDearestRule(String quota) {
     rig.operator.await(new OperatorRequest.SetValue(TeamSettings.key("cards"), quota));
-    rig.operator.await(new OperatorRequest.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
+    rig.operator.await(
+        new OperatorRequest.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
     applied(
         "cards",
         SETTLED.formatted("1h") + "rule once per id { expect capture at most once in any 1h }");

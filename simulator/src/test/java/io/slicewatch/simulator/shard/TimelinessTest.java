@@ -77,7 +77,8 @@ class TimelinessTest {
     long[] tasks = {0};
     boolean[] isApplied = {false};
     rig.operator.request(
-        new OperatorRequest.ApplyRules(Map.of("all", RULES + rule), true, false), _ -> isApplied[0] = true);
+        new OperatorRequest.ApplyRules(Map.of("all", RULES + rule), true, false),
+        _ -> isApplied[0] = true);
     rig.await(() -> ++tasks[0] > 0 && isApplied[0]);
     source.emit("pay", Map.of("id", name));
     rig.await(() -> ++tasks[0] > 0 && rig.violated(name, "id").contains(name));

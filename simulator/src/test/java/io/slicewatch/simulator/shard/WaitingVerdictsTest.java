@@ -44,7 +44,8 @@ class WaitingVerdictsTest {
       rig.play(KEYS, 1, i -> source.emit("arm", Map.of("id", LONG_KEY + i)));
       rig.run(2);
       String once = CALM + NAGGING.replace("\" -> armed", "\" -> done");
-      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", once), true, false)))
+      assertThat(
+              rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", once), true, false)))
           .get()
           .isNotInstanceOf(OperatorReply.Refused.class);
       rig.run(2);

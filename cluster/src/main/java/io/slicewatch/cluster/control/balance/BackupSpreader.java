@@ -44,8 +44,10 @@ public final class BackupSpreader {
   /** Adds to a plan the moves of lanes that are due. */
   public static void tend(MovePlan plan) {
     BackupSpreader backupSpreader = new BackupSpreader(plan);
-    List<LogChain> movable = backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
-    if (!backupSpreader.relieveOverfull(movable) && plan.loads.allowance() != Loads.Allowance.NONE) {
+    List<LogChain> movable =
+        backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
+    if (!backupSpreader.relieveOverfull(movable)
+        && plan.loads.allowance() != Loads.Allowance.NONE) {
       backupSpreader.spreadBackups(movable);
     }
   }

@@ -156,7 +156,8 @@ final class Demand {
         successor.usualSteps += track.usualSteps * share;
         successor.rows += track.rows / successors;
         successor.bytes += track.bytes / successors;
-        successor.smallSeconds = Math.min(successor.smallSeconds, successors > 1 ? 0 : track.smallSeconds);
+        successor.smallSeconds =
+            Math.min(successor.smallSeconds, successors > 1 ? 0 : track.smallSeconds);
       }
     });
     return successor;

@@ -96,7 +96,8 @@ public final class Repair {
     return bad;
   }
 
-  private static boolean replace(MovePlan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
+  private static boolean replace(
+      MovePlan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
     // No log is trimmed until every first copy has a checkpoint, so those can simply start again.
     boolean founding =
         range.leaving().isEmpty()

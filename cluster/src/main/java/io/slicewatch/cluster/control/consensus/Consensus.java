@@ -199,7 +199,8 @@ public final class Consensus {
    */
   public boolean mayBeOverridden(ClusterMap map) {
     return voters().size() > 1
-        && isolation.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
+        && isolation.awaitsAnyOf(
+            map.members().stream().filter(Member::up).map(Member::id).toList());
   }
 
   /** The leader has had a heartbeat. */
@@ -237,7 +238,8 @@ public final class Consensus {
   /** Finds out why there is no leader. */
   public void diagnose(Consumer<MissingQuorum> done) {
     recovery.probe(voters());
-    context.schedule(2 * PROBE_PERIOD_NS, () -> done.accept(MissingQuorum.of(recovery.standings())));
+    context.schedule(
+        2 * PROBE_PERIOD_NS, () -> done.accept(MissingQuorum.of(recovery.standings())));
   }
 
   /**

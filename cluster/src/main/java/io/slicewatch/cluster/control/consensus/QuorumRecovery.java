@@ -258,7 +258,8 @@ final class QuorumRecovery {
         || hasTrustedMajority(seats, all);
   }
 
-  private static boolean hasTrustedMajority(List<VoterSeat> seats, Map<Integer, VoterStanding> all) {
+  private static boolean hasTrustedMajority(
+      List<VoterSeat> seats, Map<Integer, VoterStanding> all) {
     long trusted =
         seats.stream()
             .map(seat -> all.get(seat.node()))

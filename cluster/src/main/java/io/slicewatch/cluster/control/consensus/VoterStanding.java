@@ -56,7 +56,10 @@ public record VoterStanding(
 
   /** The nodes that could hold something newer. */
   List<Integer> voters() {
-    return Stream.concat(seats.stream(), nextSeats.stream()).map(VoterSeat::node).distinct().toList();
+    return Stream.concat(seats.stream(), nextSeats.stream())
+        .map(VoterSeat::node)
+        .distinct()
+        .toList();
   }
 
   /** The nodes that can help to start the next generation. */
