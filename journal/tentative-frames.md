@@ -46,4 +46,4 @@ An acknowledgement that waited for its commit was written when the socket had le
 sources failed, one with a false violation.
 
 The fault check reaches this code only with enough sources. With `--sources 1600` and TLS, a run through ten kinds of fault raised no false alert and lost no event. It found [N1021](bugs/N1021-stated-error-on-a-slow-link.md),
-and one post of 262 with a tag from the future got a 422 with no `accepted`, which was not traced. Without a flush, a source's count of accepted events trails by up to 3 s, and that check's waits to accept show it.
+and one post of 262 with a tag from the future got a 422 with no `accepted` ([N1206](bugs/N1206-answer-without-a-count.md)). Without a flush, a source's count of accepted events trails by up to 3 s, and that check's waits to accept show it.

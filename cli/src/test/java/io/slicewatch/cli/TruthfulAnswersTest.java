@@ -96,7 +96,7 @@ class TruthfulAnswersTest {
   }
 
   @Test
-  void everyRefusedLineIsListedAndARetryClaimsNoneAsAccepted() {
+  void everyRefusedLineIsListedAndSoAgainToARetry() {
     client.applyRules(Map.of("late.rules", "event tardy(id: key)"), true, false);
     String line = "{\"event\":\"tardy\",\"id\":\"a\",\"time\":\"2020-01-01T00:00:00Z\"}\n";
     String path = "/v1/events?source=tardy&incarnation=a&sequence=0&close=true";
@@ -106,7 +106,8 @@ class TruthfulAnswersTest {
 
     assertThat(first.path("refused")).hasSize(150);
     assertThat(again.status()).isEqualTo(422);
-    assertThat(again.json().has("accepted")).isFalse();
+    assertThat(again.json().path("accepted").asInt(-1)).isZero();
+    assertThat(again.json().path("refused")).isEqualTo(first.path("refused"));
   }
 
   private void post(String query, String line) {

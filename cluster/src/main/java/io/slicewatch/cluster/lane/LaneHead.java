@@ -40,7 +40,8 @@ record LaneHead(
     Note.@Nullable Trouble trouble,
     Note.@Nullable PostGap postGap,
     @JsonInclude(Include.NON_EMPTY) @Nullable List<byte[]> gapsAhead,
-    @Nullable List<Note.SenderDelay> senderDelays) {
+    @Nullable List<Note.SenderDelay> senderDelays,
+    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.RefusedLines> recentRefusals) {
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

@@ -57,6 +57,7 @@ final class LaneState implements RecordSink {
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
   private final LastTimes lastTimes = new LastTimes();
+  private final RecentRefusals recentRefusals = new RecentRefusals();
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
@@ -200,6 +201,10 @@ final class LaneState implements RecordSink {
 
   Receipts receipts() {
     return receipts;
+  }
+
+  RecentRefusals recentRefusals() {
+    return recentRefusals;
   }
 
   KeyOwners keyOwners() {
@@ -396,6 +401,7 @@ final class LaneState implements RecordSink {
       }
       case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
+      case Note.RefusedLines lines -> recentRefusals.put(lines);
       case Note.Obsolete _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
@@ -515,7 +521,8 @@ final class LaneState implements RecordSink {
         trouble,
         postGap,
         gapsAhead.stored(),
-        List.copyOf(senderDelays.values()));
+        List.copyOf(senderDelays.values()),
+        recentRefusals.stored());
   }
 
   private static LaneState of(LaneHead head) {
@@ -531,6 +538,9 @@ final class LaneState implements RecordSink {
     state.postGap = Objects.requireNonNullElse(head.postGap(), state.postGap);
     if (head.senderDelays() != null) {
       head.senderDelays().forEach(state::note);
+    }
+    if (head.recentRefusals() != null) {
+      head.recentRefusals().forEach(state::note);
     }
     state.gapsAhead.restore(Objects.requireNonNullElse(head.gapsAhead(), List.of()));
     state.beganNs = head.beganNs();

@@ -44,7 +44,8 @@ sealed interface Note {
           SenderDelay.class,
           BackWithoutNews.class,
           ActsOnceAccepted.class,
-          PromisedBeforeGuess.class);
+          PromisedBeforeGuess.class,
+          RefusedLines.class);
 
   /**
    * A source's first contact.
@@ -150,6 +151,17 @@ sealed interface Note {
    * @param listing see {@link Source#listing}
    */
   record Declared(int ref, List<String> types, long listing) implements Note {}
+
+  /**
+   * The events of a post that became gaps. See {@link RecentRefusals}.
+   *
+   * @param source a hash of the source's identity
+   * @param firstSequence that of the post, from which its events are numbered
+   * @param knownFrom the runs have all of the source's refusals from this number on
+   */
+  record RefusedLines(
+      long source, long firstSequence, int knownFrom, List<RecentRefusals.RefusedRun> runs)
+      implements Note {}
 
   /** A relayed log's agent is on another host than it was. */
   record Rehosted(int ref, String host) implements Note {}

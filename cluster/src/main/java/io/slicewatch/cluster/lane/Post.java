@@ -348,8 +348,8 @@ public record Post(
    * The post is committed.
    *
    * @param repeated the records that the lane had already
-   * @param repeatsMayBeRefused whether some of those may have been refused the first time
-   * @param refused why events became gaps, by their numbers
+   * @param repeatsMayBeRefused whether it has forgotten which of those it refused the first time
+   * @param refused why events became gaps, now or the first time, by their numbers
    * @param tag a causal tag for what follows these events
    * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */

@@ -187,6 +187,9 @@ public final class PostDesk implements Actor {
     long pauseNs;
     int unansweredCopies;
 
+    /** Whether a copy that was read by older rules got no answer, and so may have been taken. */
+    boolean mayBeTaken;
+
     /** Null while its key is being claimed. */
     Context.@Nullable Timer resending;
 
@@ -330,6 +333,7 @@ public final class PostDesk implements Actor {
             lane,
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
+    sent.mayBeTaken = before != null && (before.mayBeTaken || before.unansweredCopies > 1);
     open.put(sent.forward.id(), sent);
     if (timedByArrival) {
       renewLease();
@@ -480,7 +484,7 @@ public final class PostDesk implements Actor {
     }
     Post.Taken taken = answer.taken();
     if (taken == null) {
-      context.send(post.caller, answer.answer());
+      context.send(post.caller, post.mayBeTaken ? new Unanswered(post.lane) : answer.answer());
       return;
     }
     giveBack(post.forward.post(), taken);

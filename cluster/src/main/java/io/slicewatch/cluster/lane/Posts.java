@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -194,9 +196,15 @@ final class Posts {
         repeats > 0 && first.numbering() != Post.Numbering.CLIENT
             ? post.records()
             : first.recordsOf(repeats);
-    boolean doubtful = known != null && repeats > 0 && known.refused > 0;
+    boolean hadRefusals = known != null && known.refused > 0;
+    Map<Integer, DropReason> before =
+        hadRefusals && repeats > 0 ? draft.state().recentRefusals().find(first, repeated) : Map.of();
+    boolean doubtful = before == null;
+    SortedMap<Integer, DropReason> refused =
+        new TreeMap<>(Objects.requireNonNullElse(before, Map.of()));
     if (first.ownTimes() != null) {
-      Map<Integer, DropReason> refused = acceptOwnTimes(post, known, nowNs);
+      refused.putAll(acceptOwnTimes(post, known, nowNs));
+      remember(first, repeats, doubtful, refused);
       return new Post.Taken(repeated, doubtful, refused, tagOf(first, nowNs), 0);
     }
     Set<String> types = newTypes(post);
@@ -205,7 +213,8 @@ final class Posts {
     long firstTryNs = post.hasBatchedTimes() ? Long.MAX_VALUE : refusedFromNs;
     Stamps stamps = stamp(post, types, firstTryNs, mayBeLate, nowNs);
     Post.Loan loan = loanOf(post, refusedFromNs);
-    Map<Integer, DropReason> refused = acceptStamped(post, known, stamps, loan, nowNs);
+    refused.putAll(acceptStamped(post, known, stamps, loan, nowNs));
+    remember(first, repeats, doubtful, refused);
     long settledNs = requireNonNull(find(first)).settledNs;
     long giver =
         post.hasBatchedTimes() && hasNoOrder(first)
@@ -215,6 +224,16 @@ final class Posts {
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
     return new Post.Taken(repeated, doubtful, refused, tag, tag.timeNs() + 1 + 4 * errorNs);
+  }
+
+  /** Logs a new post's refusals. That it had none is news only if earlier ones are forgotten. */
+  private void remember(
+      Post.Part first, int repeats, boolean doubtful, SortedMap<Integer, DropReason> refused) {
+    if (repeats < first.lines().size()
+        && requireNonNull(find(first)).refused > 0
+        && (!refused.isEmpty() || !draft.state().recentRefusals().knows(first))) {
+      draft.note(RecentRefusals.note(first, doubtful ? first.recordsOf(repeats) : 0, refused));
+    }
   }
 
   /** A source that came back from its receipt has no last time. */

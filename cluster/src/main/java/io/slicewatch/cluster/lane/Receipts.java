@@ -210,7 +210,7 @@ final class Receipts {
     return hasDropped;
   }
 
-  private static long idOf(SourceInfo info, int visit) {
+  static long idOf(SourceInfo info, int visit) {
     return Hashing.komihash5_0()
         .hashLongLongLongToLong(Post.hash(info.name()), info.incarnation(), visit);
   }

@@ -191,6 +191,10 @@ final class EventRoutes {
     call.arrival().passedOn();
     Message answer = answerOf(reply);
     for (CompletableFuture<Message> gap : gaps) {
+      // A 429 would say that nothing was taken.
+      if (answer instanceof Post.Taken && ClusterAccess.await(gap) instanceof Post.Busy busy) {
+        throw HttpFailure.unavailable(busy.reason());
+      }
       answerOf(gap);
     }
     return answer;
@@ -265,7 +269,8 @@ final class EventRoutes {
           taken.refused().size()
               + " of the events were refused, and are now a gap. Do not send them again";
     } else if (taken.repeatsMayBeRefused()) {
-      error = "these events had arrived before, and any of them may have been refused then";
+      error = "these events had arrived before, and any of them may have been refused then."
+ + " Do not send them again";
     }
     int accepted = Math.max(0, events.size() - events.lost() - taken.refused().size());
     return Answer.json(

@@ -33,6 +33,7 @@ class PostDeskTest {
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
   private final Operator operator = new Operator(cluster);
   private final List<PostDesk.Forward> copies = new ArrayList<>();
+  private final Post post = new Posted(RuleSet.compile(RULES)).event("", "tick", "a").unnumbered();
   private final List<Message> answers = new ArrayList<>();
 
   /** It has no lane, so its messages cross the network. */
@@ -43,7 +44,7 @@ class PostDeskTest {
     world
         .network()
         .setFilter((_, _, message) -> message instanceof PostDesk.Forward copy && copies.add(copy));
-    Post post = new Posted(RuleSet.compile(RULES)).event("", "tick", "a").unnumbered();
+    
     node =
         cluster.hosts().stream()
             .map(Host::id)
@@ -97,6 +98,23 @@ class PostDeskTest {
     world.runFor(Duration.ofMillis(500));
 
     assertThat(told).containsAll(cluster.map().lanes().stream().map(LogChain::primary).toList());
+  }
+
+  @Test
+  void backpressureIsNotPassedOnWhileACopyThatOlderRulesReadMayBeTaken() {
+    answer(new Post.Stale(1));
+    PostDesk.Reread again = (PostDesk.Reread) answers.removeFirst();
+    copies.clear();
+    long nowNs = world.host(node).monotonicNs();
+    operator.ask(
+        PostDesk.address(node),
+        new PostDesk.Submit(post, false, false, nowNs, nowNs, 1, again),
+        answers::add);
+    world.runUntil(() -> !copies.isEmpty(), Duration.ofSeconds(1));
+
+    answer(BUSY);
+
+    assertThat(answers).singleElement().isInstanceOf(PostDesk.Unanswered.class);
   }
 
   private void answer(LaneMessage answer) {

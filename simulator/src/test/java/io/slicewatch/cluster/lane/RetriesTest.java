@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.lane;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
@@ -129,6 +133,58 @@ class RetriesTest {
 
     assertThat(rig.incarnations).hasSize(2).doesNotHaveDuplicates();
     assertThat(taken.tag().giver()).isEqualTo(rig.incarnations.getLast());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLIENT", "KEY", "NODE"})
+  void aRetryAfterAFailoverListsTheSameRefusedEvents(Post.Numbering numbering) {
+    Post post = ticks("a", "wild", "wild", "b", "wild").as(numbering, 1, 0, null);
+    assertThat(refusedOf(post)).containsExactly(1, 2, 4);
+
+    rig.failOver(100);
+
+    assertThat(refusedOf(post)).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void aRetryThatIsCutDifferentlyListsThemByItsOwnNumbers() {
+    rig.post(ticks("a", "wild", "wild").numbered(0));
+
+    assertThat(refusedOf(ticks("a", "wild").numbered(0))).containsExactly(1);
+    assertThat(refusedOf(ticks("wild", "b", "wild").numbered(2))).containsExactly(0, 2);
+    assertThat(refusedOf(ticks("wild", "b", "wild").numbered(2))).containsExactly(0, 2);
+  }
+
+  @Test
+  void anEarlierRefusalIsNotHeldAgainstARetryOfAGoodPost() {
+    rig.post(ticks("wild").numbered(0));
+    rig.post(ticks("a").numbered(1));
+
+    assertThat(refusedOf(ticks("a").numbered(1))).isEmpty();
+  }
+
+  @Test
+  void refusalsThatAreForgottenAreNotCalledAccepted() {
+    rig.post(ticks("wild").numbered(0));
+    rig.post(ticks("wild").numbered(1));
+
+    assertThat(((Post.Taken) answerTo(ticks("wild").numbered(0))).repeatsMayBeRefused()).isTrue();
+  }
+
+  private Set<Integer> refusedOf(Post post) {
+    Post.Taken taken = (Post.Taken) answerTo(post);
+    assertThat(taken.repeatsMayBeRefused()).isFalse();
+    return taken.refused().keySet();
+  }
+
+  /** An event whose key is "wild" has a tag from the future. */
+  private Posted ticks(String... keys) {
+    Posted events = new Posted(RULES);
+    for (String key : keys) {
+      long tagNs = key.equals("wild") ? rig.nowNs() + Duration.ofHours(1).toNanos() : Post.ABSENT;
+      events.line("shop", "tick", key, Post.ABSENT, tagNs, false);
+    }
+    return events;
   }
 
   private void crowd(int sources) {
