@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -198,7 +198,9 @@ final class Posts {
             : first.recordsOf(repeats);
     boolean hadRefusals = known != null && known.refused > 0;
     Map<Integer, DropReason> before =
-        hadRefusals && repeats > 0 ? draft.state().recentRefusals().find(first, repeated) : Map.of();
+        hadRefusals && repeats > 0
+            ? draft.state().recentRefusals().find(first, repeated)
+            : Map.of();
     boolean doubtful = before == null;
     SortedMap<Integer, DropReason> refused =
         new TreeMap<>(Objects.requireNonNullElse(before, Map.of()));

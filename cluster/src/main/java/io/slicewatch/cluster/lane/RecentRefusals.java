@@ -36,15 +36,14 @@ final class RecentRefusals {
   static Note.RefusedLines note(
       Post.Part first, int knownFrom, SortedMap<Integer, DropReason> refused) {
     List<RefusedRun> runs = new ArrayList<>();
-    refused.forEach(
-        (number, reason) -> {
-          RefusedRun last = runs.isEmpty() ? null : runs.getLast();
-          if (last != null && last.reason == reason && last.first + last.count == number) {
-            runs.set(runs.size() - 1, new RefusedRun(last.first, last.count + 1, reason));
-          } else {
-            runs.add(new RefusedRun(number, 1, reason));
-          }
-        });
+    refused.forEach((number, reason) -> {
+      RefusedRun last = runs.isEmpty() ? null : runs.getLast();
+      if (last != null && last.reason == reason && last.first + last.count == number) {
+        runs.set(runs.size() - 1, new RefusedRun(last.first, last.count + 1, reason));
+      } else {
+        runs.add(new RefusedRun(number, 1, reason));
+      }
+    });
     return new Note.RefusedLines(idOf(first), first.firstSequence(), knownFrom, runs);
   }
 

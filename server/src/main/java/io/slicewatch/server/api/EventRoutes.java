@@ -269,8 +269,9 @@ final class EventRoutes {
           taken.refused().size()
               + " of the events were refused, and are now a gap. Do not send them again";
     } else if (taken.repeatsMayBeRefused()) {
-      error = "these events had arrived before, and any of them may have been refused then."
- + " Do not send them again";
+      error =
+          "these events had arrived before, and any of them may have been refused then."
+              + " Do not send them again";
     }
     int accepted = Math.max(0, events.size() - events.lost() - taken.refused().size());
     return Answer.json(

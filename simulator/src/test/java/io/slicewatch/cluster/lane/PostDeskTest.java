@@ -44,7 +44,7 @@ class PostDeskTest {
     world
         .network()
         .setFilter((_, _, message) -> message instanceof PostDesk.Forward copy && copies.add(copy));
-    
+
     node =
         cluster.hosts().stream()
             .map(Host::id)

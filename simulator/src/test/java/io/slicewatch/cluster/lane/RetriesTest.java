@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.lane;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import io.slicewatch.wire.SourceInfo;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Numbered posts that come again, after the lane has had many other sources. */
 class RetriesTest {
