@@ -2,8 +2,10 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.LookupMiss;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,14 +25,15 @@ class ShardingPreservesMeaningTest {
     List<Verdict> whole = Fleet.plain(given.program).run(inputs, given.endNs);
     List<Verdict> cut = Fleet.restless(given.program, given.random).run(inputs, given.endNs);
 
-    assertThat(
-            whole.stream()
-                .filter(verdict -> !verdict.reason().startsWith(Lookups.NO_MATCH))
-                .map(Fleet::finding)
-                .sorted()
-                .toList())
+    List<Finding> expected =
+        new ArrayList<>(Interpreter.check(given.rules, given.trace, given.endNs));
+    given
+        .rules
+        .rules()
+        .forEach(rule -> expected.addAll(LookupMiss.findings(given.trace, given.rules, rule)));
+    assertThat(whole.stream().map(Fleet::finding).sorted().toList())
         .as(given.text)
-        .isEqualTo(Interpreter.check(given.rules, given.trace, given.endNs));
+        .isEqualTo(expected.stream().sorted().toList());
     assertThat(Fleet.json(cut)).as(given.text).isEqualTo(Fleet.json(whole));
   }
 }

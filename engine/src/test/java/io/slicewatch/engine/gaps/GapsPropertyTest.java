@@ -12,9 +12,9 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.RandomGaps.Fate;
-import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.LookupMiss;
 import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
@@ -463,14 +463,12 @@ class GapsPropertyTest {
     LookupValues.addTo(given.trace, given.rules).forEach(old::apply);
     old.advance(given.endNs);
     List<Finding> expected = new ArrayList<>(old.findings());
+    expected.addAll(LookupMiss.findings(given.trace, given.rules, given.rules.rules().getFirst()));
     for (Finding suspect : old.suspects()) {
       expected.remove(suspect);
       expected.add(new Finding(false, suspect.rule(), suspect.binding(), suspect.timeNs(), ""));
     }
-    assertThat(
-            findings(
-                verdicts,
-                v -> v.rule().version() == oldVersion && !v.reason().startsWith(Lookups.NO_MATCH)))
+    assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
         .as(given.text)
         .isEqualTo(expected.stream().sorted().toList());
     assertThat(verdicts)

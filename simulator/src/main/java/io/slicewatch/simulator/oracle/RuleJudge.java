@@ -37,7 +37,7 @@ final class RuleJudge {
   private static final long RUN_ON_NS = SECONDS.toNanos(5);
 
   /** A reported gap may miss a lost event's time by this much, since only its bounds are known. */
-  private static final long COVER_NS = SECONDS.toNanos(1);
+  static final long COVER_NS = SECONDS.toNanos(1);
 
   private static final int MASS_LOSS = 1_000;
 
@@ -50,6 +50,7 @@ final class RuleJudge {
   private final TimeScale scale;
   private final List<Lookup> lookups;
   private final List<Verdict> openMatches;
+  private final List<Verdict> missReports;
   private final Set<Trigger> triggers = new LinkedHashSet<>();
   private final Set<String> types;
   private final Set<String> changingTypes;
@@ -64,10 +65,10 @@ final class RuleJudge {
     this.trace = trace;
     this.history = history;
     this.openMatches = verdicts.stream().filter(RuleJudge::tellsOfOpenMatch).toList();
+    this.missReports = verdicts.stream().filter(RuleJudge::tellsOfMiss).toList();
     List<Verdict> rest =
         verdicts.stream()
-            .filter(verdict ->
-                !tellsOfOpenMatch(verdict) && !verdict.reason().startsWith(Lookups.NO_MATCH))
+            .filter(verdict -> !tellsOfOpenMatch(verdict) && !tellsOfMiss(verdict))
             .toList();
     this.verdicts = rest.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
     this.gapReports = rest.stream().filter(Verdict::isAboutWholeRule).toList();
@@ -112,6 +113,10 @@ final class RuleJudge {
     return !verdict.suspect() && verdict.reason().startsWith(Lookups.UNSURE);
   }
 
+  private static boolean tellsOfMiss(Verdict verdict) {
+    return verdict.reason().startsWith(Lookups.NO_MATCH);
+  }
+
   Tally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
@@ -137,6 +142,8 @@ final class RuleJudge {
     ToLongFunction<Map<String, String>> unsureNs =
         binding -> unsure.stream().mapToLong(each -> each.firstNs(binding)).min().orElseThrow();
     checkOpenMatches(unsureNs, gaps);
+    new MissJudge(stamped(accepted), lost(), scale)
+        .judge(history, missReports, openMatches, untilNs);
     Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
@@ -185,8 +192,15 @@ final class RuleJudge {
   }
 
   private Map<Map<String, String>, List<Finding>> atTheirStamps(List<TrueEvent> accepted) {
-    List<TraceEvent> stamped = accepted.stream().map(event -> event.at(event.stampNs())).toList();
-    return byBinding(history.interpret(stamped, untilNs, false));
+    return byBinding(history.interpret(stamped(accepted), untilNs, false));
+  }
+
+  private static List<TraceEvent> stamped(List<TrueEvent> accepted) {
+    return accepted.stream().map(event -> event.at(event.stampNs())).toList();
+  }
+
+  private List<TrueEvent> lost() {
+    return events.stream().filter(event -> !event.isAccepted()).toList();
   }
 
   /**
@@ -274,7 +288,7 @@ final class RuleJudge {
    * Every gap that was reported had a cause, and every lost event lies in one that was reported.
    */
   private void checkGapReports(BindingJudge.Gaps gaps) {
-    List<TrueEvent> lost = events.stream().filter(event -> !event.isAccepted()).toList();
+    List<TrueEvent> lost = lost();
     Invariant.NO_NEEDLESS_DOUBT.require(
         gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty(),
         () -> "no fault allows " + gapReports.getFirst().toJson());
