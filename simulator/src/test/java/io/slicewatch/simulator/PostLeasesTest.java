@@ -158,6 +158,62 @@ class PostLeasesTest extends ClusterScenario {
     assertOnlyAPlantedViolationStands();
   }
 
+  /**
+   * The wall clock is set before that process, after it, or both. The gap must still hold the post,
+   * and spare a violation from before the node stopped.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, 60",
+    "false, 0, -60",
+    "false, 8, 0",
+    "false, -60, 0",
+    "true, 0, 60",
+    "true, 0, -8",
+    "true, 8, 8",
+    "true, -60, 60",
+    "true, 600, 0"
+  })
+  void whateverIsDoneToItsWallClock(boolean losesPower, int wrongThenS, int wrongLaterS) {
+    cluster.openPorts();
+    post(healthy, "hold", "earlier");
+    run(10_000);
+    world.network().isolate(troubled);
+    restartTroubled(losesPower, wrongThenS);
+    run(30_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    offerCapture();
+    run(10_000);
+    restartTroubled(losesPower, wrongLaterS);
+    world.network().healAll();
+    plant();
+
+    assertThat(standing()).containsExactly("earlier", "planted");
+  }
+
+  /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGuessOfTheTimeDoesNotMoveThatGapToBeforeTheOutage(boolean restartsAgain) {
+    cluster.openPorts();
+    post(healthy, "hold", "earlier");
+    run(10_000);
+    cluster.hosts().forEach(host -> host.losePower());
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofSeconds(-600)));
+    run(30_000);
+    cluster.boot(world.host(troubled));
+    offerCapture();
+    run(20_000);
+    if (restartsAgain) {
+      restartTroubled();
+    }
+    cluster.hosts().stream().filter(host -> !host.running()).forEach(cluster::boot);
+    plant();
+
+    assertThat(standing()).containsExactly("earlier", "planted");
+  }
+
   @Test
   void aStretchThatTheLanesHaveLoggedIsNotToldAgainAfterARestart() {
     turnAwayACaptureBehindACut(false);
@@ -173,6 +229,16 @@ class PostLeasesTest extends ClusterScenario {
 
   private void restartTroubled() {
     world.host(troubled).kill();
+    cluster.boot(world.host(troubled));
+  }
+
+  private void restartTroubled(boolean losesPower, int wallErrorS) {
+    if (losesPower) {
+      world.host(troubled).losePower();
+    } else {
+      world.host(troubled).kill();
+    }
+    world.host(troubled).setWallError(Duration.ofSeconds(wallErrorS));
     cluster.boot(world.host(troubled));
   }
 

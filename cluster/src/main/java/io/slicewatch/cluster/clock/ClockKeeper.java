@@ -101,7 +101,7 @@ public final class ClockKeeper {
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
     clock.noteGuess(vote.guess());
-    if (clock.wasUpsetSince(trip.sentNs())) {
+    if (clock.wasUpsetSince(trip.sentNs()) || trip.isNegative()) {
       return;
     }
     if (vote.basis() == ClockVote.Basis.RUNNING) {
@@ -134,7 +134,7 @@ public final class ClockKeeper {
           result.isGuess() || isReset ? "guessed" : "set",
           election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
-      reviewElection(vote, (nowNs - notBeforeNs) / 2, nowNs);
+      reviewElection(vote, Math.abs(nowNs - notBeforeNs) / 2, nowNs);
     }
     if (clock.isSet()) {
       hearRestarted(node, vote, nowNs);

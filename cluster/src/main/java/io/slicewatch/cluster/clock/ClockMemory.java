@@ -41,7 +41,40 @@ public final class ClockMemory {
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
-      @Nullable Guess guess) {}
+      @Nullable Guess guess) {
+    long guessedAtNs() {
+      return guess == null ? 0 : guess.atNs();
+    }
+
+  /**
+   * The time by the machine's uptime, if that has run on since. A file of 0.1.0 has none.
+   */
+  Optional<Witness> byUptime(Context context) {
+    Uptime now = context.uptime();
+    if (uptime == null
+        || now == null
+        || !now.boot().equals(uptime.boot())) {
+      return Optional.empty();
+    }
+    long elapsedNs = now.elapsedNs() - uptime.elapsedNs();
+    long passedNs = context.monotonicNs() - monotonicNs;
+    long driftNs = Protocol.driftNs(elapsedNs);
+    // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read a
+    // moment later, so it may be ahead by more than the uptime's rounding.
+    long aheadNs = passedNs - elapsedNs;
+    if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
+      return Optional.of(new Witness(clusterNs + passedNs, driftNs, 0));
+    }
+    Witness coarse =
+        new Witness(clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
+    // A suspension stops only the monotonic clock. An uptime that has counted less than that clock
+    // may be a container's own, which began again, so it cannot overrule the wall clock.
+    boolean isShort = aheadNs > SHORTFALL_NS;
+    return isShort && !bearsOut(coarse, context.wallNs() + aheadOfWallNs)
+        ? Optional.empty()
+        : Optional.of(coarse);
+  }
+  }
 
   private final Context context;
   private final SlewedClock clock;
@@ -143,10 +176,21 @@ public final class ClockMemory {
     return vote;
   }
 
+  /** What this process knows of the time now, for a later one to date its monotonic times by. */
+  public ClockSnapshot snapshot() {
+    ClockVote vote = clock.isSet() ? vote() : voteFromMemory();
+    long aheadOfWallNs = vote.nowNs() - vote.wallNs();
+    return new ClockSnapshot(
+        new Saved(vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess()),
+        vote.errorNs(),
+        vote.basis().compareTo(Basis.CORRECTED) >= 0,
+        clock.rememberedNs());
+  }
+
   private ClockVote voteFromMemory() {
     Guess guess = clock.guess();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
-    Optional<Witness> uptime = byUptime();
+    Optional<Witness> uptime = saved == null ? Optional.empty() : saved.byUptime(context);
     long wallNs = context.wallNs();
     uptime.ifPresent(witnesses::add);
     long floorNs = saved == null ? 0 : saved.clusterNs;
@@ -206,35 +250,5 @@ public final class ClockMemory {
             .filter(witness::agreesWith)
             .min(Comparator.comparingLong(Witness::measuredErrorNs))
             .orElse(witness);
-  }
-
-  /**
-   * The time by the machine's uptime, if that ran on through the outage. A file of 0.1.0 has none.
-   */
-  private Optional<Witness> byUptime() {
-    Uptime now = context.uptime();
-    if (saved == null
-        || saved.uptime == null
-        || now == null
-        || !now.boot().equals(saved.uptime.boot())) {
-      return Optional.empty();
-    }
-    long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
-    long monotonicNs = context.monotonicNs() - saved.monotonicNs;
-    long driftNs = Protocol.driftNs(elapsedNs);
-    // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read a
-    // moment later, so it may be ahead by more than the uptime's rounding.
-    long aheadNs = monotonicNs - elapsedNs;
-    if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
-      return Optional.of(new Witness(saved.clusterNs + monotonicNs, driftNs, 0));
-    }
-    Witness coarse =
-        new Witness(saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
-    // A suspension stops only the monotonic clock. An uptime that has counted less than that clock
-    // may be a container's own, which began again, so it cannot overrule the wall clock.
-    boolean isShort = aheadNs > SHORTFALL_NS;
-    return isShort && !bearsOut(coarse, context.wallNs() + saved.aheadOfWallNs)
-        ? Optional.empty()
-        : Optional.of(coarse);
   }
 }

@@ -57,6 +57,14 @@ public interface ClusterClock {
     return Guess.NONE;
   }
 
+  /**
+   * The earliest time that a moment of this process can have, or 0. If a guess has lost time,
+   * counting back from now would reach further, into what was judged before the process began.
+   */
+  default long countsBackToNs() {
+    return 0;
+  }
+
   /** A time that the cluster reached with no guess after a given one. It may be 0. */
   default long unguessedUntilNs(long lastGuessNs) {
     return 0;

@@ -223,6 +223,16 @@ public final class SlewedClock implements ClusterClock {
         guess.previousAtNs() <= lastGuessNs ? guess.sureUntilNs() : 0);
   }
 
+  @Override
+  public synchronized long countsBackToNs() {
+    return guess.atNs() > rememberedGuessNs ? Math.min(rememberedNs, guess.atNs()) : 0;
+  }
+
+  /** The time that an earlier process had got to, or 0. */
+  synchronized long rememberedNs() {
+    return rememberedNs;
+  }
+
   /** Takes the time, and the last guess, that an earlier process had got to. */
   synchronized void remember(long timeNs, Guess last) {
     rememberedNs = timeNs;

@@ -15,11 +15,6 @@ public record KeptOut(long fromNs, long untilNs, boolean wereOnlySlow) {
     this(fromNs, untilNs, false);
   }
 
-  /** The same stretch by a clock that is this far ahead. */
-  KeptOut shifted(long aheadNs) {
-    return new KeptOut(fromNs + aheadNs, untilNs + aheadNs, wereOnlySlow);
-  }
-
   /** The stretch that covers both. It compares by differences, as monotonic times need. */
   public KeptOut and(@Nullable KeptOut other) {
     return other == null

@@ -261,7 +261,8 @@ public final class PostDesk implements Actor {
     swept = newer;
     if (posts != null) {
       long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs());
-      unlogged.add(new KeptOut(earliestAt(posts.fromNs()) - clock.errorNs(), untilNs));
+      long fromNs = Math.max(earliestAt(posts.fromNs()) - clock.errorNs(), clock.countsBackToNs());
+      unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs)));
     }
     if (posts != null || newer.holdsPost()) {
       renewLease();

@@ -1,34 +1,44 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.clock.ClockMemory;
+import io.slicewatch.cluster.clock.ClockSnapshot;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.runtime.Context;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps on disk when a process that is not ready turned posts away, in case it never becomes ready.
- * It has no {@link PostDesk} and no cluster time, so the file goes by the wall clock. The next desk
- * moves the stretch to its {@link UnloggedPosts}.
+ * It has no {@link PostDesk} and no cluster time, so the file has what its clocks read. The next
+ * desk dates the stretch, and moves it to its {@link UnloggedPosts}.
  */
 public final class UnreadyPosts {
   public static final String PATH = "kept-out-unready";
 
-  /** The stretch of the last process to write the file, and that of all before it. */
-  record Saved(long bootId, KeptOut own, @Nullable KeptOut earlier) {
-    @Nullable KeptOut ofOthersThan(long process) {
-      return bootId == process ? earlier : own.and(earlier);
+  /** The stretch of one process, on its monotonic clock. */
+  record OfProcess(long bootId, KeptOut posts, ClockSnapshot clocks) {
+    KeptOut inClusterTime(Context context, ClusterClock clock) {
+      ClockSnapshot.Dating start = clocks.date(posts.fromNs(), context, clock);
+      return new KeptOut(start.earliestNs(), start.latestNs() + posts.untilNs() - posts.fromNs());
     }
   }
 
+  /** The first process and the last two. All the others lie between them. */
+  record OfProcesses(List<OfProcess> oldestFirst) {}
+
   private final Context context;
   private final long bootId;
+  private final ClockMemory memory;
   private @Nullable KeptOut saved;
 
-  public UnreadyPosts(Context context, long bootId) {
+  public UnreadyPosts(Context context, long bootId, ClockMemory memory) {
     this.context = context;
     this.bootId = bootId;
+    this.memory = memory;
   }
 
   /** Saves a stretch that is in monotonic time. */
@@ -36,15 +46,19 @@ public final class UnreadyPosts {
     if (saved != null && saved.equals(posts.and(saved))) {
       return;
     }
-    saved = new KeptOut(posts.fromNs(), posts.untilNs() + UnloggedPosts.AHEAD_NS).and(saved);
-    KeptOut own = saved.shifted(context.wallNs() - context.monotonicNs());
+    KeptOut own = new KeptOut(posts.fromNs(), posts.untilNs() + UnloggedPosts.AHEAD_NS).and(saved);
+    saved = own;
     context
         .disk()
         .readAll(
             PATH,
             bytes -> {
-              Saved next = new Saved(bootId, own, ofOthers(bytes, bootId));
-              context.disk().replace(PATH, StoredRecords.frame(next), () -> {});
+              List<OfProcess> all = new ArrayList<>(ofOthers(bytes, bootId));
+              if (all.size() > 2) {
+                all.remove(1);
+              }
+              all.add(new OfProcess(bootId, own, memory.snapshot()));
+              context.disk().replace(PATH, StoredRecords.frame(new OfProcesses(all)), () -> {});
             });
   }
 
@@ -59,18 +73,23 @@ public final class UnreadyPosts {
         .readAll(
             PATH,
             bytes -> {
-              KeptOut posts = ofOthers(bytes, bootId);
+              Optional<KeptOut> posts =
+                  ofOthers(bytes, bootId).stream()
+                      .map(process -> process.inClusterTime(context, clock))
+                      .reduce(KeptOut::and);
               Runnable empty = () -> context.disk().replace(PATH, new byte[0], () -> {});
-              if (posts != null) {
-                taker.accept(posts.shifted(clock.nowNs() - context.wallNs()), empty);
+              if (posts.isPresent()) {
+                taker.accept(posts.get(), empty);
               } else if (bytes != null && bytes.length > 0) {
                 empty.run();
               }
             });
   }
 
-  private static @Nullable KeptOut ofOthers(byte @Nullable [] file, long bootId) {
-    List<Saved> found = StoredRecords.read(file, Saved.class);
-    return found.isEmpty() ? null : found.getFirst().ofOthersThan(bootId);
+  private static List<OfProcess> ofOthers(byte @Nullable [] file, long bootId) {
+    return StoredRecords.read(file, OfProcesses.class).stream()
+        .flatMap(all -> all.oldestFirst().stream())
+        .filter(process -> process.bootId() != bootId)
+        .toList();
   }
 }

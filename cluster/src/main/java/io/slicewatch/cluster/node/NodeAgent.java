@@ -123,7 +123,7 @@ public final class NodeAgent implements Actor {
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
     this.supervisor = new Supervisor(context, services);
-    this.unreadyPosts = new UnreadyPosts(context, bootId);
+    this.unreadyPosts = new UnreadyPosts(context, bootId, memory);
     this.rivalry = new Rivalry(context);
     this.linkTimer = new LinkTimer(context, supervisor::map, link::hurry);
     this.health = new HealthCheck(context, services.diskBudget(), linkTimer);

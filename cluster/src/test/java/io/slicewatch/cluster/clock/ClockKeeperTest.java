@@ -47,6 +47,22 @@ class ClockKeeperTest {
     assertThat(probe(keeper, 2, 13 * MS).clusterNs()).isEqualTo(START_NS + monotonicNs + 13 * MS);
   }
 
+  /** Their monotonic clocks jumped by 1 s before they answered, which makes them look behind. */
+  @Test
+  void votesWithNegativeRoundTripsDoNotTurnItsPauseIntoAJump() {
+    ClockKeeper keeper = leadAfterAStop(0);
+    monotonicNs += 2000 * MS;
+    long nowNs = START_NS + monotonicNs;
+    for (int node = 1; node <= 2; node++) {
+      keeper.count(
+          node,
+          new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, Guess.NONE),
+          new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
+          ClusterMap.empty(Settings.defaults(1)));
+    }
+    assertThat(clock.errorNs()).isLessThan(10 * MS);
+  }
+
   @Test
   void oneNodeAloneDoesNotMoveIt() {
     ClockKeeper keeper = leadAfterAStop(0);

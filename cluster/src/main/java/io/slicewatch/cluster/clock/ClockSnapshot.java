@@ -1,0 +1,49 @@
+package io.slicewatch.cluster.clock;
+
+import io.slicewatch.cluster.runtime.Context;
+import java.util.Optional;
+
+/**
+ * A process's clocks at one moment, from which a later process can put that process's monotonic
+ * times into cluster time. The first need never have had cluster time.
+ *
+ * @param clocks has the cluster time that the process would have voted for
+ * @param errorNs the error of that vote
+ * @param isWitnessed whether the vote rested on more than the wall clock
+ * @param floorNs a cluster time from before the process began, or 0
+ */
+public record ClockSnapshot(
+    ClockMemory.Saved clocks, long errorNs, boolean isWitnessed, long floorNs) {
+
+  /** The cluster times between which a moment lay. */
+  public record Dating(long earliestNs, long latestNs) {}
+
+  /**
+   * Dates a moment on that process's monotonic clock. Time is counted forwards from before the
+   * process, and back from now. Counting back is exact by an uptime that ran on, unless the cluster
+   * has guessed the time since. A count by the wall clock is used only if there is no other, since
+   * that clock may have been set. Of two counts that are equally good, either may be right.
+   */
+  public Dating date(long monotonicNs, Context context, ClusterClock clock) {
+    long nowNs = clock.nowNs();
+    long votedNs = clocks.clusterNs() + monotonicNs - clocks.monotonicNs();
+    Optional<Witness> uptime = clocks.byUptime(context);
+    Witness since = uptime.orElse(new Witness(context.wallNs() + clocks.aheadOfWallNs(), 0, 0));
+    Dating forwards = around(votedNs, errorNs);
+    Dating back = around(votedNs + nowNs - since.nowNs(), since.errorNs());
+    if (uptime.isPresent() && clock.guess().atNs() <= clocks.guessedAtNs()) {
+      return back;
+    }
+    Dating one = isWitnessed ? forwards : back;
+    Dating other = uptime.isPresent() ? back : forwards;
+    long earliestNs = Math.max(Math.min(one.earliestNs, other.earliestNs), floorNs);
+    long latestNs = Math.min(Math.max(one.latestNs, other.latestNs), nowNs);
+    return earliestNs <= latestNs || floorNs == 0
+        ? new Dating(earliestNs, latestNs)
+        : new Dating(floorNs, nowNs);
+  }
+
+  private static Dating around(long timeNs, long errorNs) {
+    return new Dating(timeNs - errorNs, timeNs + errorNs);
+  }
+}

@@ -1,0 +1,27 @@
+# N1241: a wall clock that was set moved the gap for posts that an unready node had turned away
+
+State: fixed
+
+**Found by** seed 171000898 of the simulator, at `4f778539`.
+
+**How it showed.** Violations from the run's first seconds were withdrawn, for a `delayed` gap that began 2.6 s before the cluster existed.
+
+**Cause.** A process that never gets cluster time saved when it turned posts away by its wall clock. The next process converted that by its own wall clock, which had been set ahead by 10 s.
+[N684](N684-cut-off-node-restarts.md) had left this as a limit. It is worse than the seed shows: a gap that is moved misses the post, so a false violation stands.
+
+Reading found a second way. The desk dates what its own process turned away by counting back from now. After a guess of the time that lost most of an outage, that reaches to before the outage.
+
+| Option | |
+|---|---|
+| Start the gap at the node's last saved cluster time | Not built. A node that was down for days would withdraw days of violations |
+| Save the cluster time that the process would vote for | Not built alone. After a loss of power, with no emitter to ask, that is the wall clock again |
+| Save all the clocks, and count from both sides | Built |
+
+**Fix.** The file has the stretch on the monotonic clock, and a `ClockSnapshot`. If the machine stayed up and the time was not guessed, the uptime dates it exactly.
+Otherwise the gap covers the counts from both sides that do not rest on the wall clock, or both that do if there is no other. It never starts before the time that the node had saved earlier. Nor does the desk's own count.
+
+The leader also drops every vote whose round trip is negative, where [N1022](N1022-a-vote-with-a-negative-trip.md) dropped it only in the election. Such votes could make a leader's pause look like a jump, or pass for prompt when an election was reviewed.
+
+**Tests.** `PostLeasesTest.whateverIsDoneToItsWallClock` (8 of its 9 cases failed before) and `aGuessOfTheTimeDoesNotMoveThatGapToBeforeTheOutage` (both did), `ClockKeeperTest.votesWithNegativeRoundTripsDoNotTurnItsPauseIntoAJump`, and the seed.
+
+**Left.** Nothing shows a wall clock that was wrong only for one boot of the machine, in which the node was never ready and heard no emitter. If the wrong time still lies within the node's absence, the gap is misplaced by that error.
