@@ -200,7 +200,7 @@ class PostLeasesTest extends ClusterScenario {
     post(healthy, "hold", "earlier");
     run(10_000);
     cluster.hosts().forEach(host -> host.losePower());
-    cluster.hosts().forEach(host -> host.setWallError(Duration.ofSeconds(-600)));
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-10)));
     run(30_000);
     cluster.boot(world.host(troubled));
     offerCapture();

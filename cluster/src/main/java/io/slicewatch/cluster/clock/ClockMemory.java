@@ -46,34 +46,32 @@ public final class ClockMemory {
       return guess == null ? 0 : guess.atNs();
     }
 
-  /**
-   * The time by the machine's uptime, if that has run on since. A file of 0.1.0 has none.
-   */
-  Optional<Witness> byUptime(Context context) {
-    Uptime now = context.uptime();
-    if (uptime == null
-        || now == null
-        || !now.boot().equals(uptime.boot())) {
-      return Optional.empty();
+    /** The time by the machine's uptime, if that has run on since. A file of 0.1.0 has none. */
+    Optional<Witness> byUptime(Context context) {
+      Uptime now = context.uptime();
+      if (uptime == null || now == null || !now.boot().equals(uptime.boot())) {
+        return Optional.empty();
+      }
+      long elapsedNs = now.elapsedNs() - uptime.elapsedNs();
+      long passedNs = context.monotonicNs() - monotonicNs;
+      long driftNs = Protocol.driftNs(elapsedNs);
+      // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read
+      // a
+      // moment later, so it may be ahead by more than the uptime's rounding.
+      long aheadNs = passedNs - elapsedNs;
+      if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
+        return Optional.of(new Witness(clusterNs + passedNs, driftNs, 0));
+      }
+      Witness coarse =
+          new Witness(clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
+      // A suspension stops only the monotonic clock. An uptime that has counted less than that
+      // clock
+      // may be a container's own, which began again, so it cannot overrule the wall clock.
+      boolean isShort = aheadNs > SHORTFALL_NS;
+      return isShort && !bearsOut(coarse, context.wallNs() + aheadOfWallNs)
+          ? Optional.empty()
+          : Optional.of(coarse);
     }
-    long elapsedNs = now.elapsedNs() - uptime.elapsedNs();
-    long passedNs = context.monotonicNs() - monotonicNs;
-    long driftNs = Protocol.driftNs(elapsedNs);
-    // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read a
-    // moment later, so it may be ahead by more than the uptime's rounding.
-    long aheadNs = passedNs - elapsedNs;
-    if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
-      return Optional.of(new Witness(clusterNs + passedNs, driftNs, 0));
-    }
-    Witness coarse =
-        new Witness(clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS);
-    // A suspension stops only the monotonic clock. An uptime that has counted less than that clock
-    // may be a container's own, which began again, so it cannot overrule the wall clock.
-    boolean isShort = aheadNs > SHORTFALL_NS;
-    return isShort && !bearsOut(coarse, context.wallNs() + aheadOfWallNs)
-        ? Optional.empty()
-        : Optional.of(coarse);
-  }
   }
 
   private final Context context;
@@ -181,7 +179,8 @@ public final class ClockMemory {
     ClockVote vote = clock.isSet() ? vote() : voteFromMemory();
     long aheadOfWallNs = vote.nowNs() - vote.wallNs();
     return new ClockSnapshot(
-        new Saved(vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess()),
+        new Saved(
+            vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess()),
         vote.errorNs(),
         vote.basis().compareTo(Basis.CORRECTED) >= 0,
         clock.rememberedNs());
