@@ -103,7 +103,7 @@ public final class ClockMemory {
               saved = found.isEmpty() ? null : found.getFirst();
               if (saved != null) {
                 clock.remember(
-                    saved.clusterNs, Objects.requireNonNullElse(saved.guess, Guess.NONE));
+                    saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
               }
               done.run();
             });
@@ -187,7 +187,7 @@ public final class ClockMemory {
   }
 
   private ClockVote voteFromMemory() {
-    Guess guess = clock.guess();
+    TimeGuess guess = clock.guess();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
     Optional<Witness> uptime = saved == null ? Optional.empty() : saved.byUptime(context);
     long wallNs = context.wallNs();

@@ -2,6 +2,7 @@ package io.slicewatch.simulator.oracle;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
+
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Finding;
@@ -12,8 +13,8 @@ import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
 import io.slicewatch.simulator.load.Tenant;
-import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.load.TenantHistory;
+import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayList;
 import java.util.Collections;
