@@ -56,7 +56,7 @@ class ClockKeeperTest {
     for (int node = 1; node <= 2; node++) {
       keeper.count(
           node,
-          new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, Guess.NONE),
+          new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, TimeGuess.NONE),
           new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
           ClusterMap.empty(Settings.defaults(1)));
     }
