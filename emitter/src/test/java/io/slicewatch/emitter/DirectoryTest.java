@@ -38,6 +38,17 @@ class DirectoryTest {
   }
 
   @Test
+  void waitingBehindItsOwnHandshakesIsProgress() {
+    host.handshakesQueue = true;
+    Emitter emitter = host.start(Holds.source());
+
+    host.run(6000);
+
+    assertThat(emitter.isWatched()).isFalse();
+    assertThat(emitter.session().stalledNs()).isLessThan(1000 * VirtualHost.MS);
+  }
+
+  @Test
   void nodesThatAreBusyWithHandshakesAreAskedLessAndLessOften() {
     List<String> nodes = IntStream.range(0, 16).mapToObj(i -> "node-" + i + ":1").toList();
     host.silent.addAll(nodes);

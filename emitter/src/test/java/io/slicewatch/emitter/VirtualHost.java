@@ -38,6 +38,9 @@ final class VirtualHost implements Platform {
   /** Whether even a silent node's host accepts connections, as a busy one's does. */
   boolean hostsAccept;
 
+  /** Whether connections to the lane wait behind this process's other handshakes. */
+  boolean handshakesQueue;
+
   long spareBytes = Long.MAX_VALUE;
 
   /** What is truly left, which other processes may have made less than {@link #spareBytes}. */
@@ -165,6 +168,7 @@ final class VirtualHost implements Platform {
   @Override
   public Connection connect(String address, int laneId, Listener listener) {
     Link link = new Link(address, lane.new Peer(address, laneId), listener);
+    link.isQueued = handshakesQueue && laneId == 0;
     links.add(link);
     laneConnections += laneId == 0 ? 1 : 0;
     directoryConnections += laneId == Protocol.DIRECTORY ? 1 : 0;
@@ -219,6 +223,7 @@ final class VirtualHost implements Platform {
     private final FakeLane.Peer far;
     private final Listener listener;
     private boolean broken;
+    private boolean isQueued;
 
     Link(String node, FakeLane.Peer far, Listener listener) {
       this.node = node;
@@ -241,11 +246,16 @@ final class VirtualHost implements Platform {
       schedule(
           hopNs,
           () -> {
-            broken |= silent.contains(node);
+            broken |= isQueued || silent.contains(node);
             if (!broken) {
               arrival.run();
             }
           });
+    }
+
+    @Override
+    public boolean isComputing() {
+      return isQueued;
     }
 
     @Override

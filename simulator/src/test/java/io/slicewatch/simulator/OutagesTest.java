@@ -99,6 +99,33 @@ class OutagesTest {
   }
 
   @Test
+  void aSourceThatQueuesForItsHandshakeIsWaitedFor() {
+    emit(connect("hold"), "hold", 0, 100);
+    run(25);
+    cluster.hosts().forEach(host -> host.setKeepsClientsWaiting(true));
+    Application captures = start("capture");
+    world.network().isolate(captures.host().id());
+    run(2);
+    emit(captures, "capture", 1, 100);
+    run(6);
+    cluster.hosts().forEach(host -> host.setKeepsClientsWaiting(false));
+    world.network().healAll();
+    run(4);
+
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void aQueueThatNeverEndsDelaysAlertsNoLongerThanASilentSource() {
+    emit(connect("hold"), "hold", 0, 1);
+    run(25);
+    cluster.hosts().forEach(host -> host.setKeepsClientsWaiting(true));
+    run(NEWCOMER_WAIT_S + 2);
+
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
   void aSourceThatStartsWhileEveryNodeIsDownIsWaitedFor() {
     emit(connect("hold"), "hold", 0, 100);
     run(5);

@@ -9,17 +9,24 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * After every node was down, holds all rules once for as long as a silent source is waited for.
- * Sources that started meanwhile have reached no lane, so nothing else waits for them. As for a
- * silent source, only time in which the lane could have heard them counts.
+ * Holds all rules for sources that the cluster itself has kept from their first contact. They have
+ * reached no lane, so nothing else waits for them. Only the rules' types are held, and not the
+ * common frontier, so the lane goes on taking events at its full rate.
  *
- * <p>The log records the voters' processes. A primary whose own process is not among them waits,
- * until one of those processes turns out to have survived. Only the rules' types are held, and not
- * the common frontier, so the lane goes on taking events at its full rate.
+ * <p>After every node was down, it holds them once, for as long as a silent source is waited for.
+ * Only time in which the lane could have heard a source counts. The log records the voters'
+ * processes. A primary whose own process is not among them waits, until one of those processes
+ * turns out to have survived.
+ *
+ * <p>It also holds them while clients are stuck in the node's queue for TLS handshakes, and again no
+ * longer than a silent source is waited for.
  */
 final class Newcomers {
   /** What is left of a wait is logged in these steps, so that a new primary can go on with it. */
   private static final long STEP_NS = 1_000_000_000;
+
+  /** The time for a client that has left the node's queue to finish its handshake and say hello. */
+  private static final long AFTER_QUEUE_NS = 2_000_000_000;
 
   private final Context context;
   private final NodeServices services;
@@ -35,6 +42,12 @@ final class Newcomers {
   /** The recorded processes, while it is not known whether any has survived. */
   private Map<Integer, Long> unheard = Map.of();
 
+  // The latest unbroken stretch of monotonic time in which sources may have been on their way.
+  private long expectedSinceNs;
+  private long expectedUntilNs;
+
+  private long sourceWaitNs;
+
   Newcomers(
       Context context,
       NodeServices services,
@@ -46,6 +59,8 @@ final class Newcomers {
     this.services = services;
     this.draft = draft;
     this.watch = watch;
+    expectedUntilNs = context.monotonicNs();
+    sourceWaitNs = map.sourceWaitNs();
     Note.Voters before = draft.state().voters();
     inheritedNs = before.newcomerWaitNs();
     waitNs = inheritedNs;
@@ -56,11 +71,19 @@ final class Newcomers {
   }
 
   boolean areAwaited() {
-    return watch.listenedNs() < waitNs;
+    long nowNs = context.monotonicNs();
+    return watch.listenedNs() < waitNs
+        || (nowNs - expectedUntilNs < 0 && nowNs - expectedSinceNs < sourceWaitNs);
   }
 
   /** Call this every tick. */
   void ask(ClusterMap map) {
+    sourceWaitNs = map.sourceWaitNs();
+    if (context.keepsClientsWaiting()) {
+      long nowNs = context.monotonicNs();
+      expectedSinceNs = nowNs - expectedUntilNs < 0 ? expectedSinceNs : nowNs;
+      expectedUntilNs = nowNs + AFTER_QUEUE_NS;
+    }
     if (areAwaited()) {
       unheard.keySet().forEach(node -> context.send(PostDesk.address(node), new PostDesk.Ask()));
     }

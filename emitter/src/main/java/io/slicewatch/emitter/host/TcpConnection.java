@@ -41,6 +41,7 @@ final class TcpConnection implements Platform.Connection {
   private final ByteQueue encrypted;
   private final ByteQueue received = new ByteQueue();
   private final boolean takesTurns;
+  private final boolean isStandby;
   private @Nullable Runnable leaveGate;
   private @Nullable Runnable onAnswer;
   private @Nullable Tls tls;
@@ -67,6 +68,7 @@ final class TcpConnection implements Platform.Connection {
     this.credentials = credentials;
     this.nodesUser = nodesUser;
     this.takesTurns = credentials != null && lane != Protocol.DIRECTORY;
+    this.isStandby = Protocol.isStandby(lane);
     this.ticketName =
         lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
     this.encrypted = credentials == null ? unsent : new ByteQueue();
@@ -86,7 +88,7 @@ final class TcpConnection implements Platform.Connection {
         };
     if (takesTurns) {
       leaveGate = () -> gate.leave(address, start);
-      gate.enter(address, start);
+      gate.enter(address, isStandby, start);
     } else {
       start.run();
     }

@@ -158,6 +158,11 @@ final class LaneConnection implements Platform.Listener {
     return isSlow;
   }
 
+  /** Returns whether the handshake waits for this process, and not for the node. */
+  boolean isComputing() {
+    return socket != null && socket.isComputing();
+  }
+
   boolean isCongested() {
     return socket == null || socket.isCongested();
   }

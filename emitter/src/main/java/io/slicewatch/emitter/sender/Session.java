@@ -263,6 +263,9 @@ public final class Session extends Party {
       ring.touchAhead();
     }
     outbox.tend();
+    if (state != State.OPEN && connection != null && connection.isComputing()) {
+      progressed();
+    }
   }
 
   void hurry() {

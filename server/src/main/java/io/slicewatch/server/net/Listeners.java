@@ -16,9 +16,9 @@ public final class Listeners {
 
   volatile IntSupplier standbyRoom = () -> 0;
 
-  /** How many more standby connections the node has room for. */
+  /** How many more standby connections the node has room for. While many clients wait for a handshake it has none, since a standby connection can wait and a new source cannot. */
   public int standbyRoom() {
-    return standbyRoom.getAsInt();
+    return waiting.areMany() ? 0 : standbyRoom.getAsInt();
   }
 
   /** Whether a client has waited long for its turn to say whom it wants. */

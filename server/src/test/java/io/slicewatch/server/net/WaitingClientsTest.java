@@ -34,6 +34,17 @@ class WaitingClientsTest {
   }
 
   @Test
+  void aNodeInvitesNoStandbyConnectionsWhileManyWait() {
+    Listeners listeners = new Listeners();
+    listeners.standbyRoom = () -> 900;
+    channels.forEach(channel -> listeners.waiting.add(channel, 0));
+    assertThat(listeners.standbyRoom()).isZero();
+
+    channels.subList(0, 90).forEach(listeners.waiting::remove);
+    assertThat(listeners.standbyRoom()).isEqualTo(900);
+  }
+
+  @Test
   void oneThatHasClosedWaitsNoMoreThoughNobodyRemovedIt() {
     clients.add(channels.get(0), 0);
     channels.get(0).finishAndReleaseAll();

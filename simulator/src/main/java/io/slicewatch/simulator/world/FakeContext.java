@@ -213,6 +213,11 @@ final class FakeContext implements Context {
   }
 
   @Override
+  public boolean keepsClientsWaiting() {
+    return host.keepsClientsWaiting;
+  }
+
+  @Override
   public int standbyRoom() {
     return host.full ? 0 : Integer.MAX_VALUE;
   }

@@ -22,6 +22,7 @@ public final class Host {
   @Nullable Long branch;
 
   boolean full;
+  boolean keepsClientsWaiting;
 
   /** Whether the process has ended, and the kernel runs on and refuses connections. */
   boolean wasKilled;
@@ -202,6 +203,11 @@ public final class Host {
   /** Makes a node refuse new connections to lanes, as one does that is out of open files. */
   public void setFull(boolean isFull) {
     full = isFull;
+  }
+
+  /** Has the node tell its lanes that clients are stuck in its queue for handshakes. */
+  public void setKeepsClientsWaiting(boolean keepsClientsWaiting) {
+    this.keepsClientsWaiting = keepsClientsWaiting;
   }
 
   public void pause() {
