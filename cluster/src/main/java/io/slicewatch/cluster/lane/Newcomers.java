@@ -18,8 +18,8 @@ import java.util.TreeMap;
  * processes. A primary whose own process is not among them waits, until one of those processes
  * turns out to have survived.
  *
- * <p>It also holds them while clients are stuck in the node's queue for TLS handshakes, and again no
- * longer than a silent source is waited for.
+ * <p>It also holds them while clients are stuck in the node's queue for TLS handshakes, and again
+ * no longer than a silent source is waited for.
  */
 final class Newcomers {
   /** What is left of a wait is logged in these steps, so that a new primary can go on with it. */

@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * Limits the TLS handshakes that a process has under way with one node, so that after a failover
- * the new primary gets them at the pace at which it finishes them. Standby connections go last, since
- * no events wait for those.
+ * the new primary gets them at the pace at which it finishes them. Standby connections go last,
+ * since no events wait for those.
  */
 final class HandshakeGate {
   private static final int MOST_UNDER_WAY = 64;

@@ -158,11 +158,6 @@ final class LaneConnection implements Platform.Listener {
     return isSlow;
   }
 
-  /** Returns whether the handshake waits for this process, and not for the node. */
-  boolean isComputing() {
-    return socket != null && socket.isComputing();
-  }
-
   boolean isCongested() {
     return socket == null || socket.isCongested();
   }
@@ -226,6 +221,9 @@ final class LaneConnection implements Platform.Listener {
       followPrimary();
       tryAnotherRoute();
       standby.tick();
+      if (socket != null && socket.isComputing()) {
+        parties.values().forEach(Party::progressed);
+      }
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
         planFrame();

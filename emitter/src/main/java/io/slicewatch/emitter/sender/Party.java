@@ -25,6 +25,9 @@ abstract class Party {
   /** Does the upkeep that is due whether or not there is a connection. */
   void tend() {}
 
+  /** It has come a step nearer to its lane, or waits only for its own process. */
+  void progressed() {}
+
   void disconnected(String reason) {
     state = State.APART;
   }

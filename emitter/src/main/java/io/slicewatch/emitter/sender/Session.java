@@ -118,6 +118,7 @@ public final class Session extends Party {
     return sinceNs == null ? 0 : sender.nowNs() - sinceNs;
   }
 
+  @Override
   void progressed() {
     progressedNs = sender.nowNs();
   }
@@ -263,9 +264,6 @@ public final class Session extends Party {
       ring.touchAhead();
     }
     outbox.tend();
-    if (state != State.OPEN && connection != null && connection.isComputing()) {
-      progressed();
-    }
   }
 
   void hurry() {

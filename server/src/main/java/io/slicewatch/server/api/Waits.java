@@ -308,7 +308,10 @@ final class Waits {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
     if (lane != null && lane.waitsForNewcomers()) {
-      String newcomers = "lane " + chain.id() + " waits for sources that started during an outage, or that queue to connect";
+      String newcomers =
+          "lane "
+              + chain.id()
+              + " waits for sources that started during an outage, or that queue to connect";
       waits.add(Wait.onNodes(newcomers, List.of(), ""));
     }
     for (int node : lane == null ? List.<Integer>of() : lane.overdueNodes()) {

@@ -16,7 +16,10 @@ public final class Listeners {
 
   volatile IntSupplier standbyRoom = () -> 0;
 
-  /** How many more standby connections the node has room for. While many clients wait for a handshake it has none, since a standby connection can wait and a new source cannot. */
+  /**
+   * How many more standby connections the node has room for. While many clients wait for a
+   * handshake it has none, since a standby connection can wait and a new source cannot.
+   */
   public int standbyRoom() {
     return waiting.areMany() ? 0 : standbyRoom.getAsInt();
   }

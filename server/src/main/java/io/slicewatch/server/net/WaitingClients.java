@@ -8,8 +8,8 @@ import java.util.SequencedMap;
 
 /**
  * The clients that wait for their turn at a TLS handshake. Nothing tells yet which of them are
- * sources. So while any has waited long, lanes count no silence and hold their rules for
- * newcomers. Any thread may use this.
+ * sources. So while any has waited long, lanes count no silence and hold their rules for newcomers.
+ * Any thread may use this.
  */
 final class WaitingClients {
   /** Shorter waits are usual on a node with many HTTPS clients, and make no source look silent. */
