@@ -119,6 +119,7 @@ public final class SourceSession extends HandleOwner {
     return sinceNs == null ? 0 : sender.nowNs() - sinceNs;
   }
 
+  @Override
   void progressed() {
     progressedNs = sender.nowNs();
   }
