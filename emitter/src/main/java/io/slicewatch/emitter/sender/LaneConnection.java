@@ -222,7 +222,7 @@ final class LaneConnection implements Platform.Listener {
       tryAnotherRoute();
       standby.tick();
       if (socket != null && socket.isComputing()) {
-        parties.values().forEach(Party::progressed);
+        owners.values().forEach(HandleOwner::progressed);
       }
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
