@@ -4,7 +4,7 @@ import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Spool;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ final class Incarnation {
   private final CompletableFuture<Boolean> buried = new CompletableFuture<>();
 
   private volatile boolean dead;
-  private volatile @Nullable SourceSession adopted;
+  private volatile @Nullable LaneSession adopted;
 
   Incarnation(Emitter emitter, Platform platform, Sender agent) {
     this.emitter = emitter;
@@ -50,7 +50,7 @@ final class Incarnation {
   }
 
   private void adopt(Spool spool) {
-    SourceSession session = agent.adopt(spool);
+    LaneSession session = agent.adopt(spool);
     adopted = session;
     var _ = session.ended().whenComplete((_, _) -> buried.complete(true));
   }
@@ -82,7 +82,7 @@ final class Incarnation {
 
   EmitterStats stats() {
     EmitterStats own = emitter.stats();
-    SourceSession session = adopted;
+    LaneSession session = adopted;
     if (session == null) {
       return own;
     }

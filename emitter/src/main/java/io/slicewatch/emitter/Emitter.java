@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
@@ -34,7 +34,7 @@ public final class Emitter implements AutoCloseable {
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
 
   private final Sender sender;
-  private final SourceSession session;
+  private final LaneSession session;
   private final Recorder recorder;
   private final boolean ownTimes;
   private final AtomicBoolean isEnding = new AtomicBoolean();
@@ -42,7 +42,7 @@ public final class Emitter implements AutoCloseable {
   /** For each thread, since one must not use up the news of another's gap. */
   private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
 
-  Emitter(Sender sender, SourceSession session, Recorder recorder, boolean ownTimes) {
+  Emitter(Sender sender, LaneSession session, Recorder recorder, boolean ownTimes) {
     this.sender = sender;
     this.session = session;
     this.recorder = recorder;
@@ -211,7 +211,7 @@ public final class Emitter implements AutoCloseable {
         totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
-  SourceSession session() {
+  LaneSession session() {
     return session;
   }
 

@@ -2,7 +2,7 @@ package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.RefusedTimes;
 import io.slicewatch.emitter.sender.SourceClock;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
@@ -23,7 +23,7 @@ final class Recorder {
   private static final List<String> FUTURE =
       List.of("it dropped an event whose time or tag is over 1 s ahead of the cluster");
 
-  private final SourceSession session;
+  private final LaneSession session;
   private final SourceClock clock;
   private final Ring ring;
   private final @Nullable RefusedTimes refusedTimes;
@@ -35,7 +35,7 @@ final class Recorder {
       (event, lost) -> EmitStatus.CLOSED;
 
   Recorder(
-      SourceSession session,
+      LaneSession session,
       List<EventType> types,
       int maxEventBytes,
       boolean ownTimes,

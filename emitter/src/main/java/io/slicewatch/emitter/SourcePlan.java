@@ -2,7 +2,7 @@ package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;
@@ -35,7 +35,7 @@ record SourcePlan(
   Emitter open() {
     SourceInfo info = describe();
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
-    SourceSession session = sender.open(info, kind, layout, sharesConnection, ownErrorNs);
+    LaneSession session = sender.open(info, kind, layout, sharesConnection, ownErrorNs);
     StrayEvents strays =
         new StrayEvents(sender.platform(), session, ownTimes, type -> forStrays(type).open());
     Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);

@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Platform;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +30,7 @@ final class StrayEvents {
   private static final long MOST_GIVING_WAY_NS = 2_000_000_000;
 
   private final Platform platform;
-  private final SourceSession session;
+  private final LaneSession session;
   private final boolean ownTimes;
   private final Function<EventType, Emitter> opener;
   private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
@@ -42,7 +42,7 @@ final class StrayEvents {
 
   StrayEvents(
       Platform platform,
-      SourceSession session,
+      LaneSession session,
       boolean ownTimes,
       Function<EventType, Emitter> opener) {
     this.platform = platform;

@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
@@ -77,7 +77,7 @@ final class WarmUp {
     SpoolLayout layout = SpoolLayout.of(source, BUFFER_BYTES, MAX_EVENT_BYTES, 10);
     try {
       for (int round = 0; round < ROUNDS; round++) {
-        SourceSession session = sender.rehearse(source, layout);
+        LaneSession session = sender.rehearse(source, layout);
         Recorder recorder = new Recorder(session, TYPES, MAX_EVENT_BYTES, false, null);
         Emitter emitter = new Emitter(sender, session, recorder, false);
         int locals = round % 12;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceSession;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;
@@ -193,13 +193,13 @@ public final class Adopter {
         spool.discardRecords();
       }
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
-      SourceSession session = sender.adopt(spool);
+      LaneSession session = sender.adopt(spool);
       closing.add(session.ended().thenRun(() -> report.accept(closed)));
       letGoIfUnanswered(session, Objects.requireNonNull(file.getParent()), patience);
     }
   }
 
-  private void letGoIfUnanswered(SourceSession session, Path folder, Duration limit) {
+  private void letGoIfUnanswered(LaneSession session, Path folder, Duration limit) {
     if (session.ended().isDone()) {
       patience = FIRST_PATIENCE;
     } else if (session.unansweredNs() < limit.toNanos()) {

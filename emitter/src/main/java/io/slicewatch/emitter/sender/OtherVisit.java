@@ -22,14 +22,14 @@ final class OtherVisit extends HandleOwner {
   private static final long WELCOME_LASTS_NS = 1_000_000_000;
 
   private final Sender sender;
-  private final SourceSession session;
+  private final LaneSession session;
   private final Spool spool;
   private final Outbox outbox;
   private boolean arriving;
   private long floorNs = Long.MAX_VALUE;
   private long welcomedNs;
 
-  OtherVisit(Sender sender, SourceSession session, Outbox outbox, boolean arriving) {
+  OtherVisit(Sender sender, LaneSession session, Outbox outbox, boolean arriving) {
     this.sender = sender;
     this.session = session;
     this.spool = session.spool();

@@ -11,7 +11,7 @@ final class ReadingRequests {
   private static final long RETRY_NS = 10_000_000;
   private static final int MOST_RETRIES_AT_ONCE = 4;
 
-  private record Waiter(SourceSession session, long monotonicNs) {}
+  private record Waiter(LaneSession session, long monotonicNs) {}
 
   private final Platform platform;
   private final ClockHistory history;
@@ -25,8 +25,8 @@ final class ReadingRequests {
     this.history = history;
   }
 
-  /** Calls {@link SourceSession#confirmed} once a reading confirms a moment. */
-  void await(SourceSession session, long monotonicNs) {
+  /** Calls {@link LaneSession#confirmed} once a reading confirms a moment. */
+  void await(LaneSession session, long monotonicNs) {
     waiters.add(new Waiter(session, monotonicNs));
     if (askedNs < monotonicNs && session.askTime()) {
       askedNs = platform.monotonicNs();

@@ -40,8 +40,8 @@ public final class Sender {
   private final DirectoryWatch directory;
   private final Aliases aliases;
   private final Runnable hurry;
-  private final Set<SourceSession> sessions = new LinkedHashSet<>();
-  private final Set<SourceSession> withoutLane = new LinkedHashSet<>();
+  private final Set<LaneSession> sessions = new LinkedHashSet<>();
+  private final Set<LaneSession> withoutLane = new LinkedHashSet<>();
   private final Map<Integer, LaneConnection> sharedConnections = new HashMap<>();
   private final DataFrame frame = new DataFrame();
   private long directoryHeardNs;
@@ -54,7 +54,7 @@ public final class Sender {
     this.time = new ClusterTime(platform, this::clockJumped);
     this.readings = new ReadingRequests(platform, time.history());
     this.directory = new DirectoryWatch(this, platform, this.seeds);
-    this.hurry = platform.signal(() -> sessions.forEach(SourceSession::hurry));
+    this.hurry = platform.signal(() -> sessions.forEach(LaneSession::hurry));
     this.aliases = new Aliases(this, platform);
     platform.afterErrors(this::startOver);
   }
@@ -72,7 +72,7 @@ public final class Sender {
    *
    * @param ownErrorNs the error bound of its times, if it has its own
    */
-  public SourceSession open(
+  public LaneSession open(
       SourceInfo source,
       SourceKind kind,
       SpoolLayout layout,
@@ -88,19 +88,19 @@ public final class Sender {
   }
 
   /** Returns a session that takes events and never sends them. Any thread. */
-  public SourceSession rehearse(SourceInfo source, SpoolLayout layout) {
+  public LaneSession rehearse(SourceInfo source, SpoolLayout layout) {
     Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, seeds);
     return newSession(spool, false);
   }
 
-  private SourceSession newSession(Spool spool, boolean sharesConnection) {
+  private LaneSession newSession(Spool spool, boolean sharesConnection) {
     SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
     Ring ring = new Ring(spool, clock::latestStamp, clock::moment, hurry);
-    return new SourceSession(this, spool, clock, ring, sharesConnection);
+    return new LaneSession(this, spool, clock, ring, sharesConnection);
   }
 
   /** Sends what is left in the spool of a process that is dead, and closes its source. */
-  public SourceSession adopt(Spool spool) {
+  public LaneSession adopt(Spool spool) {
     try {
       spool.verifyRecords();
     } catch (WireException e) {
@@ -108,7 +108,7 @@ public final class Sender {
       spool.discardRecords();
     }
     SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
-    SourceSession session = new SourceSession(this, spool, clock, null, true);
+    LaneSession session = new LaneSession(this, spool, clock, null, true);
     start(session);
     return session;
   }
@@ -133,7 +133,7 @@ public final class Sender {
 
   /** The sources that have no lane yet have come a step nearer to one. */
   void progressed() {
-    withoutLane.forEach(SourceSession::progressed);
+    withoutLane.forEach(LaneSession::progressed);
   }
 
   /** Returns the cluster's ID as last heard, or an empty string. */
@@ -164,7 +164,7 @@ public final class Sender {
   }
 
   /** Has a source contact the cluster. Any thread. */
-  public void start(SourceSession session) {
+  public void start(LaneSession session) {
     platform.execute(() -> {
       if (sessions.isEmpty()) {
         time.forgetIfStale();
@@ -185,7 +185,7 @@ public final class Sender {
     directory.startOver();
     readings.startOver();
     placing = false;
-    for (SourceSession session : List.copyOf(sessions)) {
+    for (LaneSession session : List.copyOf(sessions)) {
       if (session.startOver()) {
         awaitLane(session);
       }
@@ -193,7 +193,7 @@ public final class Sender {
     sharedConnections.clear();
   }
 
-  private void awaitLane(SourceSession session) {
+  private void awaitLane(LaneSession session) {
     withoutLane.add(session);
     if (!placing) {
       placing = true;
@@ -208,12 +208,12 @@ public final class Sender {
       directory.refresh("");
       time.watchWallClock();
       time.history().watchForSlews();
-      withoutLane.forEach(SourceSession::tend);
+      withoutLane.forEach(LaneSession::tend);
     }
   }
 
   /** Puts a session on a connection to its lane, picking the lane first if it has none. */
-  private boolean place(SourceSession session) {
+  private boolean place(LaneSession session) {
     Reply.Directory known = directory.current();
     if (known == null || !time.isMeasured()) {
       return false;
@@ -251,7 +251,7 @@ public final class Sender {
     directoryHeardNs = nowNs();
     if (newCluster) {
       progressed();
-      for (SourceSession session : sessions) {
+      for (LaneSession session : sessions) {
         session.disconnect();
         awaitLane(session);
       }
@@ -261,7 +261,7 @@ public final class Sender {
 
   /** Has connections follow their lanes without waiting for their next tick. */
   void lanesMoved() {
-    for (SourceSession session : List.copyOf(sessions)) {
+    for (LaneSession session : List.copyOf(sessions)) {
       if (session.connection != null) {
         session.connection.followMove();
       }
@@ -269,13 +269,13 @@ public final class Sender {
   }
 
   /** Has a session whose lane never took it wait for a fresh directory, and then pick again. */
-  void pickAnotherLane(SourceSession session) {
+  void pickAnotherLane(LaneSession session) {
     session.disconnect();
     session.spool().bind("", Spool.NO_LANE);
     awaitLane(session);
   }
 
-  void forget(SourceSession session) {
+  void forget(LaneSession session) {
     sessions.remove(session);
     withoutLane.remove(session);
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * frame each tick, then close. An {@link OtherVisit} takes it to another lane. The public methods
  * are for any thread, and the rest run on the sender's.
  */
-public final class SourceSession extends HandleOwner {
+public final class LaneSession extends HandleOwner {
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
   private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
@@ -61,7 +61,7 @@ public final class SourceSession extends HandleOwner {
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
 
-  SourceSession(
+  LaneSession(
       Sender sender, Spool spool, SourceClock clock, @Nullable Ring ring, boolean shares) {
     this.sender = sender;
     this.spool = spool;
