@@ -2,9 +2,9 @@ package io.slicewatch.bench;
 
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterStats;
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Spool;
 import java.util.concurrent.CompletableFuture;

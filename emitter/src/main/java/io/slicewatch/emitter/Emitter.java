@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.LaneSession;
+import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;

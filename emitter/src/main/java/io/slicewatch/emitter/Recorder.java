@@ -1,8 +1,8 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.RefusedTimes;
 import io.slicewatch.emitter.sender.SourceClock;
-import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;

@@ -1,8 +1,8 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;

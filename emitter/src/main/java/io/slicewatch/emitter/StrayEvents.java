@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.LaneSession;
+import io.slicewatch.emitter.sender.Platform;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

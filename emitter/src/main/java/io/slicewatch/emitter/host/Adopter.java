@@ -3,8 +3,8 @@ package io.slicewatch.emitter.host;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.LaneSession;
+import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;

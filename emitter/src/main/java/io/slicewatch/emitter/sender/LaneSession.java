@@ -61,8 +61,7 @@ public final class LaneSession extends HandleOwner {
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
 
-  LaneSession(
-      Sender sender, Spool spool, SourceClock clock, @Nullable Ring ring, boolean shares) {
+  LaneSession(Sender sender, Spool spool, SourceClock clock, @Nullable Ring ring, boolean shares) {
     this.sender = sender;
     this.spool = spool;
     this.clock = clock;
