@@ -97,4 +97,23 @@ class UnreachablePrimaryTest extends ClusterScenario {
 
     assertThat(subscriber.verdicts()).hasSize(45).allMatch(Verdict::isViolation);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 45})
+  void aSourceThatStartsWhileEveryNodeIsFullIsWaitedFor(int fullSeconds) {
+    cluster.hosts().forEach(node -> node.setFull(true));
+    Application shop =
+        new Application(
+            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+    for (int second = 0; second < fullSeconds; second++) {
+      world.runFor(Duration.ofSeconds(1));
+      shop.emit("alarm", Map.of("id", "alarm-" + second));
+    }
+    assertThat(shop.isWatched()).isFalse();
+
+    cluster.hosts().forEach(node -> node.setFull(false));
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(subscriber.verdicts()).hasSize(fullSeconds).allMatch(Verdict::isViolation);
+  }
 }

@@ -88,7 +88,7 @@ public final class Detours implements Actor {
     }
 
     @Override
-    public void turnedAway() {
+    public void turnedAway(byte[] firstFrame) {
       if (context.monotonicNs() - toldNs >= KEEP_ALIVE_NS) {
         toldNs = context.monotonicNs();
         context.send(map.log(lane).primary(), new TurnedAway());

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.WireException;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -289,6 +290,26 @@ final class Primary implements ClientListener {
   public Connection accept(Client client) {
     connections++;
     return new Session(this, client);
+  }
+
+  /**
+   * A source that has not been let in may be emitting all the same. So it is opened as if its
+   * connection had broken after the hello, and its types wait for it.
+   */
+  @Override
+  public void turnedAway(byte[] firstFrame) {
+    try {
+      if (canAnswer()
+          && Request.decode(firstFrame, 0, firstFrame.length) instanceof Request.Hello hello
+          && hello.visit() == 0
+          && draft.state().find(hello.source(), 0) == null
+          && redirect(hello) == null
+          && registry.objectionTo(hello) == null) {
+        var _ = registry.greet(hello, clock.nowNs());
+      }
+    } catch (WireException damaged) {
+      // Its connection is closed already.
+    }
   }
 
   void connectionClosed(Client client) {

@@ -30,8 +30,8 @@ public interface ClientListener {
 
   Connection accept(Client client);
 
-  /** A connection was closed at once, because the node has no room for more. */
-  default void turnedAway() {}
+  /** A connection was closed after its first frame, because the node has no room for more. */
+  default void turnedAway(byte[] firstFrame) {}
 
   /** The node is short of connections. Closes one that can be done without, if there is any. */
   default void makeRoom() {}

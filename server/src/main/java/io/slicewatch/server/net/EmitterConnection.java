@@ -83,23 +83,29 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
    */
   private boolean rejectsTypes(byte[] bytes, int offset, int length) {
     try {
-      if (token == null
-          || token.types().isEmpty()
-          || DataFrame.isData(bytes, offset, length)
-          || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
-        return false;
-      }
-      List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
-      String objection =
-          token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+      Reply.Rejected objection = objection(token, bytes, offset, length);
       if (objection != null) {
-        send(new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, objection).encode());
+        send(objection.encode());
       }
       return objection != null;
     } catch (WireException damaged) {
       close();
       return true;
     }
+  }
+
+  /** Gives null unless a frame is a hello with types that the token does not allow. */
+  static Reply.@Nullable Rejected objection(
+      @Nullable Token token, byte[] bytes, int offset, int length) {
+    if (token == null
+        || token.types().isEmpty()
+        || DataFrame.isData(bytes, offset, length)
+        || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
+      return null;
+    }
+    List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
+    String why = token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+    return why == null ? null : new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, why);
   }
 
   @Override

@@ -104,10 +104,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
       takePeer(channel, guard);
-    } else if (!seats.hasRoomForClient()) {
-      refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (Protocol.isEmitter(magic)) {
       takeEmitter(channel, guard);
+    } else if (!seats.hasRoomForClient()) {
+      refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
     } else {
@@ -247,24 +247,30 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     int lane = received.getInt(Integer.BYTES);
     Listening listening = services.listeners().find(lane);
     received.skipBytes(openingBytes);
-    seats.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (!takeSeat(channel, lane)) {
-      refuse(channel, Unpooled.EMPTY_BUFFER);
-      listening.tell(ClientListener::turnedAway);
-    } else if ((tls == null || TlsRecords.canTakeOver(tls))
+    } else if (seats.hasRoomForClient() && takeSeat(channel, lane)) {
+      handToListener(channel, listening, token);
+    } else {
+      decide();
+      RefusedEmitter.install(channel, listening, token);
+      passOn(channel);
+    }
+  }
+
+  private void handToListener(Channel channel, Listening listening, @Nullable Token token) {
+    seats.reserve(channel);
+    if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {
       decide();
       channel.config().setAutoRead(false);
       DirectEmitter.takeOver(epoll, listening, token, received);
     } else {
-      Token checked = token;
       handOver(
           channel,
           listening.loop,
           pipeline ->
-              pipeline.addLast(new PipelineEmitter(channel, listening, checked).newHandler()));
+              pipeline.addLast(new PipelineEmitter(channel, listening, token).newHandler()));
     }
   }
 

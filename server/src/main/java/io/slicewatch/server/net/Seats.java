@@ -100,11 +100,14 @@ final class Seats {
 
   /**
    * Counts a connection as a standby until it closes, if there would be room for it as a source.
+   * Other standbys are closed for it on their lanes' threads, which may be busy, so it is refused
+   * well before a source's working connection would be.
    */
   boolean takeForStandby(Channel channel, int laneNumber, IntPredicate isPromoted) {
     lastStandbyNs.put(laneNumber, System.nanoTime());
     boolean room =
-        sources.get() + standbysOf(isPromoted.or(lane -> lane == laneNumber)) < maxSources;
+        taken.get() <= crowded
+            && sources.get() + standbysOf(isPromoted.or(lane -> lane == laneNumber)) < maxSources;
     if (room) {
       standbys.merge(laneNumber, 1, Integer::sum);
       Sockets.when(

@@ -1,5 +1,6 @@
 package io.slicewatch.server.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -289,6 +290,11 @@ class PortTest {
           .isInstanceOf(IOException.class);
 
       assertThat(sources).hasSizeGreaterThan(TestNode.OPEN_FILES / 2);
+      CompletableFuture<byte[]> shown = new CompletableFuture<>();
+      node.spawnEcho(
+          Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
+      assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
+      assertThat(shown.orTimeout(60, SECONDS).join()).containsExactly(7);
       assertThat(http("/echo", "", "let in")).endsWith("let in");
       openLane(Protocol.DIRECTORY).close();
     } finally {
@@ -317,6 +323,32 @@ class PortTest {
       }
 
       assertThat(room).isGreaterThan(TestNode.OPEN_FILES / 2);
+      assertThat(node.port.turnsSourcesAway()).isFalse();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int lane = LANE + 1; lane <= LANE + 2; lane++) {
+        int standby = Protocol.standbyFor(lane);
+        node.spawnEcho(Address.log(0, lane), context -> context.listen(standby, echoing("busy")));
+        assertThatThrownBy(
+                () -> {
+                  for (int i = 0; i < TestNode.OPEN_FILES; i++) {
+                    sockets.add(openLane(standby));
+                  }
+                })
+            .isInstanceOf(IOException.class);
+      }
+
+      sockets.add(openLane(LANE));
+
       assertThat(node.port.turnsSourcesAway()).isFalse();
     } finally {
       for (Socket socket : sockets) {
@@ -415,6 +447,20 @@ class PortTest {
   private static byte[] readFrame(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return in.readNBytes(in.readInt());
+  }
+
+  private ClientListener noting(CompletableFuture<byte[]> turnedAway) {
+    return new ClientListener() {
+      @Override
+      public Connection accept(Client client) {
+        return echoing("lane").accept(client);
+      }
+
+      @Override
+      public void turnedAway(byte[] firstFrame) {
+        turnedAway.complete(firstFrame);
+      }
+    };
   }
 
   private ClientListener parking() {

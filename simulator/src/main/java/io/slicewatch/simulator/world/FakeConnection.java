@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.world;
 
+import java.util.Arrays;
 import io.slicewatch.cluster.runtime.ClientListener;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,13 +120,11 @@ public final class FakeConnection {
       closeFromServer();
       return;
     }
+    listener = owner.listener(lane);
     if (host.full && asked != ClientListener.DIRECTORY) {
-      owner.listener(lane).turnedAway();
-      owner = null;
-      closeFromServer();
+      accepted = turningAway(listener);
       return;
     }
-    listener = owner.listener(lane);
     accepted =
         listener.accept(
             new ClientListener.Client() {
@@ -141,6 +140,21 @@ public final class FakeConnection {
                 closeFromServer();
               }
             });
+  }
+
+  private ClientListener.Connection turningAway(ClientListener asked) {
+    return new ClientListener.Connection() {
+      @Override
+      public void frame(byte[] bytes, int offset, int length) {
+        asked.turnedAway(Arrays.copyOfRange(bytes, offset, offset + length));
+        closeFromServer();
+      }
+
+      @Override
+      public void closed() {
+        // The listener never had this connection.
+      }
+    };
   }
 
   private void arrive(byte[] payload) {

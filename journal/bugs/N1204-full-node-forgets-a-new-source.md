@@ -1,0 +1,25 @@
+# N1204: a source that started while its node was full was not waited for
+
+State: fixed
+
+**Found by** a model tester's fault check on three nodes with 2,000 open files each, and 3,000 sources.
+
+**How it showed.** While a node was paused or dead, a source that restarted had all its events refused as late, and its rule gave suspects and wrong counts. Alerts stood still for all 23 s of a long kill.
+
+**Cause.** A node without room closed a connection before it had read the hello. Sources that a lane knew were waited for, but a new one was known to nobody, so the frontier ran past its events.
+
+**A wrong guess.** Standby connections were not the cause. With 2,000 files a node holds 1,275 sources, so two survivors could not hold 3,000 in any case. Reading did find one way in which standbys could keep a source out:
+they are closed on their lanes' threads, and while those were busy, more standbys were let in up to the last file.
+
+| Option | |
+|---|---|
+| Hold the lane's frontier while it turns anyone away | Sources on a detour try the direct way every 10 s, and would stop every rule for nothing |
+| Let the sources that do not fit take turns | Every rule waits for the unluckiest of them, and each turn costs a handshake |
+| Keep fewer files for logs and peers | Rows on disk may need 500, and a log that cannot open a file stops its node |
+| **Show the lane the first frame, and then close** | Kept. The lane opens the source, as if the connection had broken after the hello |
+
+**Fix.** That, and a standby connection is refused before a working one would be.
+
+**What remains, by design.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so. A hello of over 64 KiB is not shown.
+
+**Tests.** `UnreachablePrimaryTest.aSourceThatStartsWhileEveryNodeIsFullIsWaitedFor`, and in `PortTest`, `aNodeThatSourcesHaveFilledStillAnswersHttpAndTheDirectory` and `standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource`.
