@@ -221,6 +221,9 @@ final class LaneConnection implements Platform.Listener {
       followPrimary();
       tryAnotherRoute();
       standby.tick();
+      if (socket != null && socket.isComputing()) {
+        parties.values().forEach(Party::progressed);
+      }
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
         planFrame();

@@ -118,6 +118,7 @@ public final class Session extends Party {
     return sinceNs == null ? 0 : sender.nowNs() - sinceNs;
   }
 
+  @Override
   void progressed() {
     progressedNs = sender.nowNs();
   }
