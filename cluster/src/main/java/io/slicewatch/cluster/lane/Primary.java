@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.WireException;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -20,6 +19,7 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.WireException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

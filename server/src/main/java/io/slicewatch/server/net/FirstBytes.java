@@ -13,7 +13,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;

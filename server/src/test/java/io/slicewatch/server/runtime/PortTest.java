@@ -1,6 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -291,8 +291,7 @@ class PortTest {
 
       assertThat(sources).hasSizeGreaterThan(TestNode.OPEN_FILES / 2);
       CompletableFuture<byte[]> shown = new CompletableFuture<>();
-      node.spawnEcho(
-          Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
+      node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
       assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
       assertThat(shown.orTimeout(60, SECONDS).join()).containsExactly(7);
       assertThat(http("/echo", "", "let in")).endsWith("let in");

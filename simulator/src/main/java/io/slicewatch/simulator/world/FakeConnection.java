@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.world;
 
-import java.util.Arrays;
 import io.slicewatch.cluster.runtime.ClientListener;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
