@@ -13,11 +13,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.slicewatch.cluster.runtime.ClientListener;
-import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.wire.Protocol;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -104,10 +103,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
       takePeer(channel, guard);
-    } else if (!slots.hasRoomForClient()) {
-      refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (Protocol.isEmitter(magic)) {
       takeEmitter(channel, guard);
+    } else if (!slots.hasRoomForClient()) {
+      refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
     } else {
@@ -247,24 +246,30 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     int lane = received.getInt(Integer.BYTES);
     Listening listening = services.listeners().find(lane);
     received.skipBytes(openingBytes);
-    slots.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (!takeSlot(channel, lane)) {
-      refuse(channel, Unpooled.EMPTY_BUFFER);
-      listening.tell(ClientListener::turnedAway);
-    } else if ((tls == null || TlsRecords.canTakeOver(tls))
+    } else if (slots.hasRoomForClient() && takeSlot(channel, lane)) {
+      handToListener(channel, listening, token);
+    } else {
+      decide();
+      RefusedEmitter.install(channel, listening, token);
+      passOn(channel);
+    }
+  }
+
+  private void handToListener(Channel channel, Listening listening, @Nullable AccessToken token) {
+    slots.reserve(channel);
+    if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {
       decide();
       channel.config().setAutoRead(false);
       DirectEmitter.takeOver(epoll, listening, token, received);
     } else {
-      AccessToken checked = token;
       handOver(
           channel,
           listening.loop,
           pipeline ->
-              pipeline.addLast(new PipelineEmitter(channel, listening, checked).newHandler()));
+              pipeline.addLast(new PipelineEmitter(channel, listening, token).newHandler()));
     }
   }
 
