@@ -96,7 +96,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
 
   /** Gives null unless a frame is a hello with types that the token does not allow. */
   static Reply.@Nullable Rejected objection(
-      @Nullable Token token, byte[] bytes, int offset, int length) {
+      @Nullable AccessToken token, byte[] bytes, int offset, int length) {
     if (token == null
         || token.types().isEmpty()
         || DataFrame.isData(bytes, offset, length)

@@ -8,7 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +22,14 @@ final class RefusedEmitter extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long PATIENCE_SECONDS = 2;
 
   private final Listening listening;
-  private final @Nullable Token token;
+  private final @Nullable AccessToken token;
 
-  private RefusedEmitter(Listening listening, @Nullable Token token) {
+  private RefusedEmitter(Listening listening, @Nullable AccessToken token) {
     this.listening = listening;
     this.token = token;
   }
 
-  static void install(Channel channel, Listening listening, @Nullable Token token) {
+  static void install(Channel channel, Listening listening, @Nullable AccessToken token) {
     channel
         .pipeline()
         .addLast(
