@@ -214,7 +214,7 @@ A model tester who wrote none of the code ran these on real processes, on seven 
 | Late news after an edit; a backtest of a sampled feed | [N1200](bugs/N1200-stopped-text-is-not-withdrawn.md) and [N1202](bugs/N1202-backtest-misses-sampling.md). Both were found by reading, and no random run met them |
 
 **The upgrade** gave 14 needless `late` verdicts. A source that posts promises with no `error_ms` was exact under 8f41992a, and has 50 ms now. So the bounds of its first events after the upgrade reach into time that was judged by its old promise.
-They are accepted, and are also a gap of that second. A control that stated `error_ms=50` throughout passed. This is not fixed: state the error before upgrading.
+They are accepted, and are also a gap of that second. A control that stated `error_ms=50` throughout passed. That was [N1360](bugs/N1360-upgrade-makes-a-poster-late.md).
 
 Teams under load, and Kafka's new formats, were only read.
 

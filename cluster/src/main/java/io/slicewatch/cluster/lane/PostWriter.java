@@ -92,14 +92,25 @@ final class PostWriter implements Intake.Refusals {
     source.gapId = owner.gapId;
     source.judgedUntilNs = promisedNs <= owner.judgedUntilNs ? owner.judgedUntilNs : 0;
     source.overtakesNothing = stamps != null && !stamps.mayBeLate();
-    // A batch has one bound for both sides, though a suspension widens only the later one.
-    source.happenedAfterNs = post.relay() == null ? 0 : Math.min(owner.promiseNs, promisedNs);
+    source.happenedAfterNs = happenedAfterNs(owner, fromLine);
     source.dropsInARow = post.parts().size() == 1 ? owner.dropsInARow : 0;
     writeFrames(source, fromLine);
     owner.dropsInARow = source.dropsInARow;
     owner.frames += source.frames;
     owner.events += source.events;
     return lastNs;
+  }
+
+  /** A promise holds by the bound that it was given with, though later events have a wider one. */
+  private long happenedAfterNs(Source owner, int fromLine) {
+    if (post.relay() != null) {
+      // A batch has one bound for both sides, though a suspension widens only the later one.
+      return Math.min(owner.promiseNs, promisedNs);
+    }
+    boolean keepsPromise =
+        stamps == null
+            && part.lines().stream().skip(fromLine).allMatch(line -> line.timeNs() > owner.postedPromiseNs);
+    return keepsPromise ? owner.postedPromiseNs : 0;
   }
 
   private void noteTypes() {

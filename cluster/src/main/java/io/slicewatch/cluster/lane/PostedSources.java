@@ -221,8 +221,10 @@ final class PostedSources {
             : own.promiseNs() - own.errorNs();
     watch.promised(source, promiseNs, nowNs);
     watch.stated(source, own.promiseNs());
-    if (source.promiseNs > source.postedPromiseNs) {
-      draft.note(new Note.Promised(source.ref(), source.promiseNs));
+    // The lane may have taken more for granted, which says nothing of when events happened.
+    long givenNs = Math.min(source.promiseNs, Math.max(promiseNs, source.impliedPromiseNs()));
+    if (givenNs > source.postedPromiseNs) {
+      draft.note(new Note.Promised(source.ref(), givenNs));
     }
   }
 
