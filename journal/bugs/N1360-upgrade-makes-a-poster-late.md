@@ -14,4 +14,4 @@ That is sound only for what the source itself promised. A lane takes a promise f
 
 **Not chosen.** Keeping an error of 0 for sources that were open at the upgrade. It needs a stored flag just for old programs, and such a source would go on making false violations from 5 ms of skew, which the new default is there to end.
 
-**Tests.** `WideningBoundTest`. An event that breaks the promise is still refused, and one after an assumed promise is still partly late.
+**Tests.** `WideningBoundTest`. An event that breaks the promise is still partly late, and so is one after an assumed promise.

@@ -27,12 +27,12 @@ class WideningBoundTest {
   }
 
   @Test
-  void oneThatBreaksThePromiseIsRefused() {
+  void oneThatBreaksThePromiseIsPartlyLate() {
     long promiseNs = rig.nowNs();
     promiseAndFailOver(promiseNs);
     postTick(promiseNs - MS);
 
-    assertThat(rig.transcript).containsExactly("refused a");
+    assertThat(rig.transcript).containsExactly("a", "refused a");
   }
 
   @Test
