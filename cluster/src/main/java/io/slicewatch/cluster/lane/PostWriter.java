@@ -109,7 +109,9 @@ final class PostWriter implements Intake.Refusals {
     }
     boolean keepsPromise =
         stamps == null
-            && part.lines().stream().skip(fromLine).allMatch(line -> line.timeNs() > owner.postedPromiseNs);
+            && part.lines().stream()
+                .skip(fromLine)
+                .allMatch(line -> line.timeNs() > owner.postedPromiseNs);
     return keepsPromise ? owner.postedPromiseNs : 0;
   }
 
